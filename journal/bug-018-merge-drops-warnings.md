@@ -1,8 +1,6 @@
 # Bug 18: a merged month loses its nights' warnings about omitted and withdrawn files
 
-State: partly fixed
-
-Known issue: A read or a merge can report a late file that it holds: for two months of one cumulative input, if the first was merged after a night of the second, and for a merge of months with a night's late output. No record is missing. Look for the file among the sources of the other output.
+State: fixed
 
 Found by the model testers "clients" (find 3) and "operator" (find 12), on 2b3457f.
 
@@ -26,7 +24,7 @@ Rejected: an origin for every output with exclusions, which calls the earlier da
 
 The model tester "readers" (find 1) showed a regression: a merge listed a file that it held, if the late output was older than the month, was inside another merge, or was a queued night inside the month's late output. The rule of bug 44 now covers these.
 
-The model tester "merges" (find 6) showed that a month's older `b.dat` hid the omitted `b.dat.part` of its late output. An older output now holds a file only if its job followed that of the output that lacks it; a date is not enough (`test_older_file_does_not_hide_an_omitted_upload_of_its_name`). Finds 2 and 3, false warnings, are open, with expected failures in `tests/known_bugs/test_known_missing_files.py`: a merge records neither its nights' exclusions nor the night of a late file.
+The model tester "merges" (find 6) showed that a month's older `b.dat` hid the omitted `b.dat.part` of its late output. An older output now holds a file only if its job followed that of the output that lacks it; a date is not enough (`test_older_file_does_not_hide_an_omitted_upload_of_its_name`). Finds 2 and 3 were false warnings, for two months of one cumulative input and for a merge of months with a night's late output. A manifest now records the version of each late file ([bug 141](bug-141-reused-url-hides-omitted-file.md)), which identifies it in any output.
 
 ## Cost
 
@@ -37,3 +35,5 @@ The commit of a month's merge lists every night's input directory that still exi
 In `tests/integration/test_merge_warnings.py`: `test_merge_inherits_the_lists_of_its_outputs_after_their_input_is_gone`, `test_repeated_merge_is_accepted_after_its_state_is_lost`, `test_repaired_file_is_not_reported_where_it_is_held` and `test_merge_finds_late_files_of_a_night_that_excluded_other_nights`. On 1.2 the lists were empty. Both original scripts pass.
 
 `test_merge_does_not_report_a_repaired_file_that_it_holds`, `test_unfinished_night_is_not_reported_where_a_merge_holds_it` and `test_repaired_file_in_a_dated_directory_may_be_sorted_by_any_job` failed before that change. Its script passes in all three forms.
+
+`test_two_months_do_not_report_a_late_file_that_the_second_holds` and `test_merge_of_a_month_recognizes_the_late_output_of_a_night` in `tests/integration/test_reused_names.py` had the false warning before the versions were recorded.

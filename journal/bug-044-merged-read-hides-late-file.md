@@ -16,17 +16,17 @@ Both readers dropped a late or omitted file if any output that was submitted no 
 
 An equal URL counts only if the other job was meant to sort what the file's *owner* lacks. The owner is the output that omitted the file; for a late file of a merge, it is any output in its input. One of these must hold:
 
-- the other output is the owner's late output or a merge of only those, or had the owner in `--exclude-sorted`;
+- the other output is the owner's late output or a merge of only those, or had the owner in `--exclude-sorted` and found its sources unchanged;
 - the file's URL has the owner's date, below their common directory;
-- the job named that file in `--input`, and no file that is not missing.
+- the other output has the late file in its recorded version ([bug 141](bug-141-reused-url-hides-omitted-file.md)).
 
 Outputs are compared by URL, or by name if they are in one directory, so they may be moved together. The other job must also be the later one, unless a merge lists the file and has no source with its URL. A clock step can thus keep a warning.
 
-Rejected: comparing versions, because a repaired file always has another one.
+Rejected: comparing only versions, because a repaired file always has another one.
 
 ## Cost
 
-A file without a date in its URL is still reported if an unrelated job sorted it through its directory, or if its late output is merged with other nights. No further reads.
+A file without a date in its URL is still reported if an unrelated job sorted it, or if its late output is merged with other nights. No further reads.
 
 ## Tests
 

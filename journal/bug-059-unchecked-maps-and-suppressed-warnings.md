@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: After a clock step, a merged read can still drop the warning about a late or omitted file, if an earlier job among its outputs named that URL as a file, or excluded an output of the same name. Keep the coordinators' clocks synchronized.
+Known issue: After a clock step, a merged read can drop the warning about an omitted file with a date in its path, if an unrelated earlier job among its outputs sorted an earlier file at that path. Keep the coordinators' clocks synchronized.
 
 Found by the model reviewer "design" (D6, (b) and (d)) by reading 2b3457f.
 
@@ -22,10 +22,14 @@ A file gets a digest only if its parts are contiguous and, if it is raw, add up 
 
 Beside unknown sources, the origins are listed all the same. Unmatched files give an `input_warning`. They are not put in `late_files`, since sorting them could repeat records.
 
+Two jobs of which one excluded the other are ordered by the job ids in `exclusions`, not by their clocks. That also shows a late output to be older than a night that was sorted again. A job that only named the file no longer counts ([bug 141](bug-141-reused-url-hides-omitted-file.md)).
+
+Unrelated jobs have no such record. Job A sorts `2027-03-01/b.dat`, and job B omits a bad file at that URL. If A ran second, it sorted the repair. If it ran first and the clock then stepped back, the bad file was a later delivery. Both histories leave equal documents. Recording the bad file's version would not separate them: an ETag has no order, and a change time comes from a clock that stepped too.
+
 ## Cost
 
 The origins' listing, for a merge with unknown sources too.
 
 ## Tests
 
-`InputSealTest.MapThatReadLessThanTheListedSizeFailsTheJob` and `OverlappingPartsWithTheListedTotalFailTheJob` failed without an error before the check in `visit_mapped_files`. `test_late_file_beside_unknown_sources_gives_a_warning` failed on 1.2 without a warning; it also covers a merge with no late file. `tests/known_bugs/test_known_warnings.py` has the open case. Only the submit time orders two unrelated jobs, and an input list has no version of an omitted file to compare instead.
+`InputSealTest.MapThatReadLessThanTheListedSizeFailsTheJob` and `OverlappingPartsWithTheListedTotalFailTheJob` failed without an error before the check in `visit_mapped_files`. `test_late_file_beside_unknown_sources_gives_a_warning` failed on 1.2 without a warning; it also covers a merge with no late file. The three tests `test_clock_step_does_not_hide_*` in `tests/integration/test_reused_names.py` lacked their warning before `exclusions`. `tests/known_bugs/test_known_missing_files.py` has the case without a fix.

@@ -1,8 +1,6 @@
 # Bug 70: --input-list with --exclude-sorted takes quadratic time
 
-State: open
-
-Known issue: `--input-list` with `--exclude-sorted` takes quadratic time (minutes for 10,000 files), and renaming the files of a prepared list blocks the coordinator. Name directories or globs with `--input` instead.
+State: fixed
 
 Found by the model tester "input" (find 6), on 2b3457f.
 
@@ -16,8 +14,12 @@ Found by the model tester "input" (find 6), on 2b3457f.
 
 ## Fix
 
-Not attempted yet.
+`InputMatcher` indexes the input URLs once, and looks up a URL and each directory above it. Globs are indexed by the directory above their first pattern. It replaces `is_selected` in all four callers.
+
+## Cost
+
+One hash set of the input URLs for each listing with exclusions, and for each change of a job's input. Many globs in one directory are still tried one by one.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_input_list_with_exclude_sorted_costs_about_as_much_as_a_directory`. It compares CPU times. It does not cover the renamed files.
+`InputMatcherTest` has the selection rules, and 200,000 queries of a list of 200,000 URLs, which a scan would not finish. The earlier expected failure compared CPU times; it passed with the fix, and was removed as a timed test.

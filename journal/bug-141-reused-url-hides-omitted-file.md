@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If nights share one input directory and a name is reused, the later file can pass for the repair of an omitted or late one, and a merged read or a merge drops the warning. That needs a later job that has the first night in `--exclude-sorted` or reads only missing names, or a late file and a merge. Give each night a dated input directory, or read each night alone to see its warnings.
+Known issue: If a missing file is overwritten by another file of its name, a late output of that night, the next night of a cumulative input, or a merge that reads only missing names passes for its repair, and the warning ends. Give each delivery its own name or a dated directory, or read each night alone to see its warnings.
 
 Found by the model tester "connectors" (find 1), on 2b3457f.
 
@@ -10,16 +10,29 @@ Found by the model tester "connectors" (find 1), on 2b3457f.
 
 Each night sorted one undated directory. Night 1 omitted `b.dat`, and night 2 held another `b.dat`. A read of both gave no warning.
 
-## Cause, fix and cost
+## Cause and fix
 
 Those of [bug 44](bug-044-merged-read-hides-late-file.md): any later output with that URL counted as its holder.
 
 The model tester "readers" (find 6) showed four gaps, which are closed: outputs were compared by base name; a night that named its files counted as a repair; a merge's omitted file was attributed to all of its nights; and a merge dropped every omitted URL that it read.
 
-The rest has no fix from what outputs record. A night that excludes the first and sorts a new `b.dat` leaves the same documents as one that sorts the repaired `b.dat` of a cumulative input. Warning in both cases would make the documented repair warn forever. `late_files` does not record its night.
+The remaining gaps are closed by recording facts instead of guessing from URLs:
+
+- A job records each excluded output in `exclusions`, and whether that output's sources were still in its input, unchanged. Only then does `--exclude-sorted` make it the successor. A night in an emptied directory is not. For a list of 1.2, an empty `removed_sources` stands in.
+- A job that only named the missing file no longer counts. It cannot be told from the next night of a depot with one file, and a lost warning is worse than a false one.
+- A manifest records each late file's size, version and night in `late_file_details`. A source with that version is the file, whichever job sorted it. Any other version falls under the rule for omitted files, also in a merge.
+- A merge kept one entry for each URL, so the repair of one night ended the warning of another. It now keeps one for each night.
+
+## What has no fix
+
+Night 1 sorts `inbox/a.dat` and omits `inbox/b.dat`. Then `b.dat` is overwritten, and night 2 sorts `inbox` with night 1 in `--exclude-sorted`. In one history the depot sent the repair, and the read must not warn. In the other it sent the next day's records, and the read must warn. Files, versions and commands can be equal in both: a repair need share no byte with a bad file. The same holds for a late output, and for a merge of the night with only that file.
+
+## Cost
+
+A repair without a date in its URL stays reported unless its job is the night's late output, or excluded the night and found its sources. The optional members `exclusions` and `late_file_details`; no format version changes. No further reads.
 
 ## Tests
 
-`test_another_file_of_the_same_name_does_not_hide_a_warning[later file]` in `tests/integration/test_merge_warnings.py`; 1.2 gave no warning. The original script passes.
+`test_another_file_of_the_same_name_does_not_hide_a_warning[later file]` in `tests/integration/test_merge_warnings.py`; 1.2 gave no warning. `test_reused_url_of_the_next_night_does_not_hide_an_omitted_file` failed in all four forms before the first gaps were closed.
 
-`test_reused_url_of_the_next_night_does_not_hide_an_omitted_file` failed in all four forms before the gaps were closed, and the tester's script passes. The rest has an expected failure in `tests/known_bugs/test_known_missing_files.py`.
+In `tests/integration/test_reused_names.py`, these lacked their warning before the last change: `test_next_night_in_an_emptied_directory_does_not_hide_an_omitted_file` (three forms), `test_repair_of_one_night_does_not_hide_the_omitted_file_of_another` and `test_merge_holds_a_late_file_only_in_its_version`. The case without a fix has an expected failure in `tests/known_bugs/test_known_missing_files.py`.

@@ -1,8 +1,6 @@
 # Bug 171: a month's merge lists late files only for nights without exclusions
 
-State: partly fixed
-
-Known issue: If a night's input URL has no date (YYYY-MM-DD) and holds no unchanged sorted file any more, a merge does not report its late files, because another night may have reused the directory. Give each night a dated input directory, or repeat the nightly command before the merge. The same holds for a merge's first night if its output shares the dated directory (`DATE/scans` beside `DATE/sorted`). A merge can also report a night's skipped copy as late if the copy was since compressed or renamed and its holder is outside the merge; merge before you change the input, or ignore the warning if the late job has nothing to sort.
+State: fixed
 
 Found by the model tester "proof" (find 12), on 7398888. Release 1.2 has it too.
 
@@ -18,17 +16,25 @@ Every output with `--exclude-sorted` was taken for an output of late files, and 
 
 The fix of [bug 18](bug-018-merge-drops-warnings.md), which came after the tested commit, covers it: the first output of a night has its origin, also with exclusions.
 
-The model tester "merges" (find 5) showed that the merge was silent if the night's input held no unchanged source. An origin with a date no longer needs one (`test_merge_finds_late_files_in_a_dated_directory_without_a_source`). An undated one still does, and has an expected failure in `tests/known_bugs/test_known_missing_files.py`.
+The model tester "merges" (find 5) showed that the merge was silent if the night's input held no unchanged source. An origin with a date no longer needs one (`test_merge_finds_late_files_in_a_dated_directory_without_a_source`).
 
-The model tester "final" found two faults that are open, with expected failures in `tests/known_bugs/test_known_earlier_outputs.py`:
+In an undated origin without a source, a file may be late or the next night's; both leave the same directory. The merge now names it in `input_warning`, and not in `late_files`, since sorting it could repeat records. It is silent only if several of its nights were sorted from that URL (`is_reused`), where the next night takes every file.
 
-- Find 3, which the rule for dates caused: skipped copies are known only by URL, so one that was compressed or renamed is reported as late if its holder is outside the merge. The warning is permanent. The tester also saw such warnings once for a reused inbox below a dated directory, and for a tar file in an archived night's directory.
-- Find 6, also in 1.2: a date that an origin shares with the merge's first pinned file is ignored. With `DATE/scans` beside `DATE/sorted`, the first night counts as undated, and its late file is missed once its sources are archived.
+An output with exclusions also has an origin without a date, if its input selects no source of an excluded output.
+
+The model tester "final" found two more faults:
+
+- Find 3: skipped copies were known only by URL, so one that was compressed or renamed was reported as late. They are now compared by content, like sources.
+- Find 6, also in 1.2: a date that an origin shared with the merge's first pinned file was ignored. Only a directory above all pinned files is ignored now.
+
+The model tester "clients2" (find 6) showed the other side of find 3, a regression: new records under the name of a skipped copy were not reported. The comparison by content covers it.
 
 ## Cost
 
-That of bug 18.
+That of bug 18. The commit of a merge reads the skipped copies of a night's own files that are still in its input. Two false warnings are the price of losing none: a merge of one night warns of the next night's files in a reused directory, and a copy that 1.2 skipped is late if its holder is outside the merge, because 1.2 recorded only its URL.
 
 ## Tests
 
 `test_merge_finds_late_files_of_a_night_that_excluded_other_nights` failed on 1.2 with an empty list. The tester's script passes.
+
+In `tests/integration/test_reused_names.py`, these failed before the last change: `test_merge_warns_of_a_file_in_an_undated_directory_without_a_source`, `test_merge_finds_a_late_file_of_a_first_night_whose_output_is_beside_its_input`, `test_merge_does_not_report_a_skipped_copy_as_late_after_its_compression` and `test_merge_reports_new_records_under_the_name_of_a_skipped_copy`.

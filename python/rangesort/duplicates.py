@@ -24,6 +24,7 @@ class SourceFile:
     first_record_checksum: int | None
     head_hashes: tuple[str, ...]  # Of the records after the first. Release 1.1 recorded none.
     body_hashes: str  # Identifies a file whose head is filler. Otherwise empty.
+    stored_bytes: int = 0
 
     @property
     def has_head(self) -> bool:

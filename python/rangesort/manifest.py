@@ -42,6 +42,14 @@ class ChecksumFile:
 
 
 @dataclasses.dataclass(frozen=True)
+class LateFile:
+    url: str
+    size_bytes: int = 0  # As stored.
+    version: str = ""  # Empty if unknown.
+    output_url: str = ""  # The earlier output that lacked it, if known.
+
+
+@dataclasses.dataclass(frozen=True)
 class Manifest:
     job_id: str
     record_size: int
@@ -66,6 +74,7 @@ class Manifest:
     input_urls: tuple[str, ...] = ()
     # For each of omitted_files, the earlier output that omitted it; empty if this one did.
     omitting_outputs: tuple[str, ...] = ()
+    late_file_details: tuple[LateFile, ...] = ()  # Any number for each of late_files.
 
     @property
     def is_compressed(self) -> bool:
@@ -99,7 +108,11 @@ def read_manifest(directory: Directory) -> Manifest:
             compression=document.get("compression", "none"),
             input_urls=tuple(map(decode_url, document["input_urls"])),
             omitting_outputs=tuple(decode_url(entry.get("output", ""))
-                                   for entry in document.get("omitted_files", ())))
+                                   for entry in document.get("omitted_files", ())),
+            late_file_details=tuple(
+                LateFile(decode_url(entry["url"]), entry["size_bytes"],
+                         decode_url(entry["version"]), decode_url(entry["output"]))
+                for entry in document.get("late_file_details", ())))
         if manifest.compression != COMPRESSIONS.get(document["format_version"]):
             raise ValueError(f"compression={manifest.compression} contradicts format_version")
         _check_ranges(manifest)

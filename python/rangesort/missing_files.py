@@ -5,9 +5,9 @@ import posixpath
 import re
 from collections.abc import Sequence
 
-from rangesort.manifest import Manifest
+from rangesort.manifest import LateFile, Manifest
 from rangesort.output_urls import get_first_output_url, is_late_output_url
-from rangesort.sources import OutputSources
+from rangesort.sources import Exclusion, OutputSources
 
 # As in the rangesort program: b.dat.part, b.dat.tmp-a1 and b.dat.tmp.1234 are uploads of b.dat.
 UPLOAD_URL = re.compile(
@@ -23,14 +23,11 @@ def remove_files_of_other_outputs(sources: Sequence[OutputSources],
 
     An equal URL alone proves nothing: a depot may use one name every day.
     """
-    missing_urls = {name for manifest in manifests
-                    for url in (*manifest.late_files, *manifest.omitted_files)
-                    for name in _list_file_urls(url)}
     results = list(manifests)
-    if not missing_urls:
+    if not any(manifest.late_files or manifest.omitted_files for manifest in manifests):
         return results
     for other, other_manifest in zip(sources, manifests):
-        holder = _Holder(other, other_manifest, missing_urls)
+        holder = _Holder(other, other_manifest)
         results = [holder.remove_files(output, manifest)
                    for output, manifest in zip(sources, results)]
     return results
@@ -39,28 +36,44 @@ def remove_files_of_other_outputs(sources: Sequence[OutputSources],
 class _Holder:
     """An output that may hold files that other outputs lack."""
 
-    def __init__(self, sources: OutputSources, manifest: Manifest, missing_urls: set[str]) -> None:
+    def __init__(self, sources: OutputSources, manifest: Manifest) -> None:
+        self._sources = sources
         self._manifest = manifest
         self._output_urls = {sources.output_url, *sources.earlier_urls}
         self._predecessor_urls = _list_predecessors(sources)
+        self._held_files = {(file.url, file.stored_bytes, file.version) for file in sources.files}
         self._held_urls = {file.url for file in sources.files}
-        named_urls = self._held_urls.intersection(manifest.input_urls)
-        # A job that sorts other files too may be the next night's, with a reused name.
-        self._repaired_urls = named_urls if named_urls <= missing_urls else set()
 
     def remove_files(self, output: OutputSources, manifest: Manifest) -> Manifest:
-        if manifest.job_id == self._manifest.job_id:
+        if manifest.job_id == self._manifest.job_id or not (manifest.late_files
+                                                            or manifest.omitted_files):
             return manifest
-        is_later = self._manifest.submit_time >= manifest.submit_time
-        # A late file may belong to any earlier output.
-        late_files = tuple(url for url in manifest.late_files if not self._holds_file(
-            url, output, [output.output_url, *output.earlier_urls], is_later))
+        is_later = self._is_later_job(output, manifest)
+        # Without an output_url, a late file may belong to any earlier output.
+        late_files = tuple(
+            file for file in _list_late_files(manifest)
+            if (file.url, file.size_bytes, file.version) not in self._held_files
+            and not self._holds_file(file.url, output, [output.output_url, *(
+                [file.output_url] if file.output_url else output.earlier_urls)], is_later))
+        late_urls = {file.url for file in late_files}
         omissions = [(url, owner_url) for url, owner_url
                      in zip(manifest.omitted_files, manifest.omitting_outputs)
                      if not self._holds_file(url, output, [output.output_url, owner_url], is_later)]
         return dataclasses.replace(
-            manifest, late_files=late_files, omitted_files=tuple(url for url, _ in omissions),
+            manifest, late_files=tuple(url for url in manifest.late_files if url in late_urls),
+            late_file_details=late_files, omitted_files=tuple(url for url, _ in omissions),
             omitting_outputs=tuple(owner_url for _, owner_url in omissions))
+
+    def _is_later_job(self, output: OutputSources, manifest: Manifest) -> bool:
+        """Clocks may step, so they decide only for jobs that have no record of each other."""
+        exclusions = self._sources.exclusions
+        if any(exclusion.job_id == manifest.job_id for exclusion in exclusions):
+            return True
+        if any(exclusion.job_id == self._manifest.job_id for exclusion in output.exclusions):
+            return False
+        is_replaced = any(output.output_url in _list_excluded_urls(self._sources, exclusion)
+                          for exclusion in exclusions if exclusion.job_id)
+        return not is_replaced and self._manifest.submit_time >= manifest.submit_time
 
     def _holds_file(self, url: str, output: OutputSources, owner_urls: Sequence[str],
                     is_later: bool) -> bool:
@@ -69,8 +82,6 @@ class _Holder:
             return True
         if self._held_urls.isdisjoint(_list_file_urls(url)):
             return False
-        if is_later and not self._repaired_urls.isdisjoint(_list_file_urls(url)):
-            return True
         # A merge may be newer than the late output of one of its nights. An older output has
         # earlier content of a file that has grown.
         if not is_later and (not output.earlier_urls
@@ -91,11 +102,24 @@ def _has_owner_date(url: str, owner_url: str) -> bool:
     return any(date in url[offset:] for date in DATE.findall(owner_url, offset)[-1:])
 
 
+def _list_late_files(manifest: Manifest) -> list[LateFile]:
+    """Returns late_file_details, and an entry with only the URL for each other late file."""
+    urls = {file.url for file in manifest.late_file_details}
+    return [*manifest.late_file_details,
+            *(LateFile(url) for url in manifest.late_files if url not in urls)]
+
+
+def _list_excluded_urls(other: OutputSources, exclusion: Exclusion) -> list[str]:
+    """Returns the URL of an output that `other` has excluded, and its URL if both have moved."""
+    return [exclusion.output_url, posixpath.join(posixpath.dirname(other.output_url),
+                                                 posixpath.basename(exclusion.output_url))]
+
+
 def _list_predecessors(other: OutputSources) -> set[str]:
-    """Returns the outputs whose missing files the job of `other` had the task of sorting."""
-    # Both outputs may have moved together.
-    urls = {posixpath.join(posixpath.dirname(other.output_url), posixpath.basename(url))
-            for url in other.excluded_urls}.union(other.excluded_urls)
+    """Returns the outputs whose missing files the job of `other` had the task of sorting. A night
+    that finds the files of the previous one replaced has a new file under each name."""
+    urls = {url for exclusion in other.exclusions if exclusion.has_intact_sources
+            for url in _list_excluded_urls(other, exclusion)}
     if is_late_output_url(other.output_url):
         urls.add(get_first_output_url(other.output_url))
     # A merge does not record from which output a source is, so all must be late for one night.

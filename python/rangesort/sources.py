@@ -1,6 +1,7 @@
 """The source files of an output. See "Duplicates" in docs/input.md."""
 
 import collections
+import dataclasses
 import re
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -18,6 +19,15 @@ MAX_SHOWN_REFUSAL_COUNT = 20
 RANGE_URL = re.compile(r"(.*?)(?:/_data/[^/]+)?/part-\d{5}[^/]*\.dat[^/]*", re.DOTALL)
 
 
+@dataclasses.dataclass(frozen=True)
+class Exclusion:
+    """An output in --exclude-sorted. See "Input list" in docs/formats.md."""
+
+    output_url: str
+    job_id: str  # Empty up to release 1.2.
+    has_intact_sources: bool
+
+
 class OutputSources:
     """For an output of release 1.0, which records only its own input, reads earlier outputs too."""
 
@@ -28,7 +38,7 @@ class OutputSources:
         # Earlier outputs whose sources cannot be found. Their range files stand in for them.
         self.unknown_urls: list[str] = []
         self.earlier_urls: set[str] = set()  # The outputs in its own input.
-        self.excluded_urls: list[str] = []  # Its --exclude-sorted.
+        self.exclusions: list[Exclusion] = []
         self._add_output(directory, manifest, generation=0)
         self.files = [file for group in self.groups for file in group]
 
@@ -48,7 +58,7 @@ class OutputSources:
                     if generation == 0:
                         self.earlier_urls = {decode_url(entry["output"])
                                              for entry in document["files"] if "output" in entry}
-                        self.excluded_urls += map(decode_url, document.get("exclude_sorted", ()))
+                        self.exclusions = _parse_exclusions(document, manifest)
                     self._add_group([*(file for file, entry in zip(files, document["files"])
                                        if "output" not in entry),
                                      *(_parse_file(entry, manifest.record_size)
@@ -109,6 +119,14 @@ def check_disjoint_sources(outputs: Sequence[OutputSources]) -> list[str]:
                        for file in files if file.checksum is None and url_counts[file.url] > 1][:1]
 
 
+def _parse_exclusions(document: dict[str, Any], manifest: Manifest) -> list[Exclusion]:
+    """Release 1.2 and earlier ones recorded only URLs, and the sources that the input had lost."""
+    return ([Exclusion(decode_url(entry["output"]), entry["job_id"], entry["has_intact_sources"])
+             for entry in document.get("exclusions", ())]
+            or [Exclusion(decode_url(url), "", not manifest.removed_sources)
+                for url in document.get("exclude_sorted", ())])
+
+
 def _parse_file(entry: dict[str, Any], record_size: int) -> SourceFile:
     checksum, first_record_checksum = (int(entry[name], 16) if "checksum" in entry else None
                                        for name in ("checksum", "first_record_checksum"))
@@ -116,7 +134,7 @@ def _parse_file(entry: dict[str, Any], record_size: int) -> SourceFile:
     head_hashes = re.findall(".{8}", entry.get("head_hashes", ""))[:HEAD_RECORD_COUNT - 1]
     return SourceFile(decode_url(entry["url"]), size_bytes // record_size,
                       decode_url(entry["version"]), checksum, first_record_checksum,
-                      tuple(head_hashes), entry.get("body_hashes", ""))
+                      tuple(head_hashes), entry.get("body_hashes", ""), entry["size_bytes"])
 
 
 def _check_checksum_sum(files: list[SourceFile], manifest: Manifest) -> None:

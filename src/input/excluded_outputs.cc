@@ -83,7 +83,10 @@ namespace {
 class ExcludedOutputReader {
  public:
   ExcludedOutputReader(const proto::JobRequest& request, std::vector<std::string>& notices)
-      : request_(request), notices_(notices), urls_({request.output_url()}) {}
+      : request_(request),
+        input_matcher_(request),
+        notices_(notices),
+        urls_({request.output_url()}) {}
 
   Result<ExcludedOutputs> read_outputs() && {
     for (const std::string& url : request_.input_options().excluded_output_urls()) {
@@ -146,7 +149,7 @@ class ExcludedOutputReader {
     const std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
     for (const proto::SkippedCopy& copy : copies) {
       if (copy.output_url().empty() ||
-          !(has_same_input || is_selected(request_, copy.file().url())) || is_held(copy))
+          !(has_same_input || input_matcher_.is_selected(copy.file().url())) || is_held(copy))
         continue;
       RS_RETURN_IF_ERROR(add_holder(copy.output_url()));
       // A night that was sorted again has only its first output.
@@ -205,6 +208,7 @@ class ExcludedOutputReader {
   }
 
   const proto::JobRequest& request_;
+  const InputMatcher input_matcher_;
   std::vector<std::string>& notices_;
   // Includes the job's own output, which a shell pattern matches when the command is repeated.
   absl::flat_hash_set<std::string> urls_;

@@ -181,20 +181,40 @@ bool is_input_list_excluded(const proto::InputOptions& options, std::string_view
   });
 }
 
-bool is_selected(const proto::JobRequest& request, const std::string& url) {
-  const proto::InputOptions& options = request.input_options();
-  return std::ranges::any_of(request.input_urls(), [&](const std::string& input_url) {
-    if (url == input_url) return !is_input_url_excluded(options, url, /*is_file=*/true);
-    if (!(is_glob(input_url) ? is_matched_by_glob(input_url, url)
-                             : storage::is_below_url(url, input_url))) {
-      return false;
-    }
+InputMatcher::InputMatcher(const proto::JobRequest& request)
+    : options_(request.input_options()),
+      urls_(request.input_urls().begin(), request.input_urls().end()) {
+  for (const std::string& url : request.input_urls()) {
+    if (!is_glob(url)) continue;
+    const size_t slash = url.rfind('/', url.find_first_of(kGlobCharacters));
+    globs_[std::string_view(url).substr(0, slash)].push_back(&url);
+  }
+}
+
+bool InputMatcher::is_selected(const std::string& url) const {
+  const auto is_walked = [&](std::string_view input_url) {
     const size_t root_size = get_root_url(input_url).size();
     for (std::string_view path = url; path.size() > root_size; take_last_component(path)) {
-      if (is_excluded(options, path, /*is_file=*/path.size() == url.size())) return false;
+      if (is_excluded(options_, path, /*is_file=*/path.size() == url.size())) return false;
     }
-    return !is_input_url_excluded(options, input_url, /*is_file=*/false);
-  });
+    return !is_input_url_excluded(options_, input_url, /*is_file=*/false);
+  };
+  if (urls_.contains(url) && !is_input_url_excluded(options_, url, /*is_file=*/true)) return true;
+  const auto is_directory_walked = [&](std::string_view directory_url) {
+    return urls_.contains(directory_url) && !is_glob(directory_url) && is_walked(directory_url);
+  };
+  const auto is_glob_walked = [&](const std::string* glob) {
+    return *glob != url && is_matched_by_glob(*glob, url) && is_walked(*glob);
+  };
+  for (size_t slash = url.find('/'); slash != std::string::npos; slash = url.find('/', slash + 1)) {
+    const std::string_view parent_url(url.data(), slash);
+    // The URL of the root directory ends with its slash.
+    if (is_directory_walked(parent_url) || is_directory_walked({url.data(), slash + 1}))
+      return true;
+    const auto globs = globs_.find(parent_url);
+    if (globs != globs_.end() && std::ranges::any_of(globs->second, is_glob_walked)) return true;
+  }
+  return false;
 }
 
 void mark_compression(proto::InputFile& file) {

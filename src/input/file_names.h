@@ -1,10 +1,14 @@
 // What the name of a file or directory says about it, and the patterns that select names.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "proto/job.pb.h"
@@ -64,8 +68,20 @@ bool is_input_url_excluded(const proto::InputOptions& options, std::string_view 
 // without its manifest. A glob such as *.json is meant for other files.
 bool is_input_list_excluded(const proto::InputOptions& options, std::string_view output_url);
 
-// Returns whether a file at `url` would be in the input of `request`.
-bool is_selected(const proto::JobRequest& request, const std::string& url);
+// Indexes the input URLs of a request, which must outlive it. An --input-list may have a million.
+class InputMatcher {
+ public:
+  explicit InputMatcher(const proto::JobRequest& request);
+
+  // Returns whether a file at `url` would be in the input.
+  bool is_selected(const std::string& url) const;
+
+ private:
+  const proto::InputOptions& options_;
+  absl::flat_hash_set<std::string_view> urls_;
+  // The globs by the directory above their first pattern, without a final slash.
+  absl::flat_hash_map<std::string_view, std::vector<const std::string*>> globs_;
+};
 
 // Makes `file`, as a listing gave it, a compressed file of unknown size if it is named *.gz or
 // *.zst.

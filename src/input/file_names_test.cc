@@ -35,5 +35,46 @@ TEST(FileNamesTest, TellsTemporaryFromDataFiles) {
   }
 }
 
+TEST(InputMatcherTest, SelectsFilesOfDirectoriesAndGlobs) {
+  struct TestCase {
+    std::string input_url;
+    std::string url;
+    bool is_selected;
+  };
+  const TestCase test_cases[] = {{"/in/a", "/in/a", true},
+                                 {"/in", "/in/d/a", true},
+                                 {"/in", "/inbox/a", false},
+                                 {"/", "/a", true},
+                                 {"/in", "/in/tmp/a", false},
+                                 {"/*", "/in/a", true},
+                                 {"/in/*/a", "/in/d/a", true},
+                                 {"/in/*/a", "/in/d/b", false},
+                                 {"/in/*", "/in/_a", false},
+                                 {"/in/*", "/in/tmp/a", false},
+                                 {"/in/[1]", "/in/[1]/a", true},
+                                 {"s3://bucket", "s3://bucket/a", true},
+                                 {"s3://b/*.dat", "s3://b/a.dat", true},
+                                 {"s3://b/in", "s3://c/in/a", false}};
+  for (const auto& [input_url, url, is_selected] : test_cases) {
+    proto::JobRequest request;
+    request.add_input_urls(input_url);
+    request.mutable_input_options()->add_exclude_patterns(std::string("tmp"));
+    EXPECT_EQ(InputMatcher(request).is_selected(url), is_selected) << input_url << " " << url;
+  }
+}
+
+// A scan of the list for each query would take an hour.
+TEST(InputMatcherTest, AnswersAQueryForEachUrlOfALongList) {
+  constexpr int kUrlCount = 200'000;
+  proto::JobRequest request;
+  for (int index = 0; index < kUrlCount; ++index) {
+    request.add_input_urls(fmt::format("/in/{}.dat", 2 * index));
+  }
+  const InputMatcher matcher(request);
+  for (int index = 0; index < kUrlCount; ++index) {
+    ASSERT_EQ(matcher.is_selected(fmt::format("/in/{}.dat", index)), index % 2 == 0);
+  }
+}
+
 }  // namespace
 }  // namespace rangesort::input

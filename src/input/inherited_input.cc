@@ -1,10 +1,12 @@
 #include "input/inherited_input.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <regex>
 
+#include "base/late_output.h"
 #include "input/input_selection.h"
 #include "input/source_matching.h"
 #include "output/sources.h"
@@ -15,16 +17,42 @@ namespace {
 
 bool is_identical(const FileMatch& match) { return match.relation == sort::Relation::kEqual; }
 
-// Whether `url` has a date below the directory that it shares with the first of `pinned_files`.
+// Whether `url` has a date below the directory that it shares with all of `pinned_files`.
 // No other night reuses such a URL, whereas a directory above both may hold several nights.
 bool has_own_date(const std::string& url, const std::vector<proto::InputFile>& pinned_files) {
   static const std::regex pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}");
-  const std::string pinned_url = pinned_files.empty() ? "" : pinned_files.front().url();
-  const std::string_view prefix(url.begin(), std::ranges::mismatch(url, pinned_url).in1);
+  std::string_view prefix = pinned_files.empty() ? std::string_view() : url;
+  for (const proto::InputFile& file : pinned_files) {
+    prefix = {prefix.begin(), std::ranges::mismatch(prefix, file.url()).in1};
+  }
   return std::regex_search(url.substr(prefix.rfind('/') + 1), pattern);
 }
 
 }  // namespace
+
+void inherit_origins(std::span<const ListedOutput> outputs,
+                     std::span<const output::OutputSources> sources,
+                     proto::Provenance& provenance) {
+  absl::flat_hash_map<std::string_view, proto::Origin*> origins;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    if (!outputs[index].is_whole) continue;
+    for (const proto::Origin& origin : sources[index].origins) {
+      proto::Origin*& added = origins[origin.url()];
+      if (added == nullptr) *(added = provenance.add_origins()) = origin;
+      added->set_is_reused(added->is_reused() || origin.is_reused());
+    }
+  }
+  // By origin, the first output of the first night that has sorted it.
+  absl::flat_hash_map<std::string_view, std::string_view> night_urls;
+  for (const ListedOutput& output : outputs) {
+    const std::string_view night_url = get_first_output_url(output.url);
+    for (const std::string& url : output.manifest.input_urls) {
+      if (origins.contains(url) &&
+          night_urls.try_emplace(url, night_url).first->second != night_url)
+        origins[url]->set_is_reused(true);
+    }
+  }
+}
 
 Result<InheritedLateFiles> find_inherited_late_files(
     const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
@@ -33,14 +61,15 @@ Result<InheritedLateFiles> find_inherited_late_files(
   if (provenance.origins().empty()) return late;
   absl::flat_hash_set<std::string> known_urls;
   for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
-  // Another night holds these records.
+  output::OutputSources sources{
+      .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()},
+      .skipped_copies = {provenance.skipped_copies().begin(), provenance.skipped_copies().end()}};
+  // Another night holds these records. A copy that has only a URL is compared like any file.
   for (const proto::SkippedCopy& copy : provenance.skipped_copies()) {
-    known_urls.insert(copy.file().url());
+    if (!copy.file().version().empty()) sources.files.push_back(copy.file());
   }
-  const output::OutputSources sources{
-      .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()}};
   std::vector<proto::InputFile> listed_files;
-  std::vector<std::pair<size_t, bool>> origin_ends;  // The end index, and has_own_date.
+  std::vector<std::pair<size_t, const proto::Origin*>> origin_ends;  // With the end index.
   for (const proto::Origin& origin : provenance.origins()) {
     proto::JobRequest request;
     request.add_input_urls(origin.url());
@@ -65,18 +94,25 @@ Result<InheritedLateFiles> find_inherited_late_files(
         listed_files.push_back(std::move(file));
       }
     }
-    origin_ends.emplace_back(listed_files.size(), has_own_date(origin.url(), pinned_files));
+    origin_ends.emplace_back(listed_files.size(), &origin);
   }
   RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
                       match_files(proto::PinnedInputs(listed_files), {&sources, 1}, record_size,
                                   ReadDepth::kCopies, context));
   size_t begin_index = 0;
-  for (const auto& [end_index, is_dated] : origin_ends) {
+  for (const auto& [end_index, origin] : origin_ends) {
     const bool has_source = std::ranges::any_of(
         std::span(matches).subspan(begin_index, end_index - begin_index), is_identical);
-    for (size_t index = begin_index; (is_dated || has_source) && index < end_index; ++index) {
-      if (!is_identical(matches[index]) && !matches[index].is_empty) {
+    const bool is_certain = has_source || has_own_date(origin->url(), pinned_files);
+    for (size_t index = begin_index; index < end_index; ++index) {
+      if (is_identical(matches[index]) || matches[index].is_empty) continue;
+      if (is_certain) {
         late.files.push_back(listed_files[index]);
+      } else if (!origin->is_reused() && late.warning.empty()) {
+        late.warning = fmt::format(
+            "files in url={}, the input of an earlier output, may be late, first path={}: none of "
+            "its sorted files is left there, so they may also belong to a later night",
+            origin->url(), listed_files[index].url());
       }
     }
     begin_index = end_index;

@@ -76,7 +76,7 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
       lists.ByteSizeLong() > 0) {
     *listing.provenance.mutable_inherited_lists() = std::move(lists);
   }
-  absl::flat_hash_set<std::string> origin_urls;
+  inherit_origins(selection.outputs, all_sources, listing.provenance);
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];
     if (!selection.outputs[index].is_whole) {
@@ -90,11 +90,6 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
     }
     for (proto::SkippedCopy& copy : sources.skipped_copies) {
       *listing.provenance.add_skipped_copies() = std::move(copy);
-    }
-    for (proto::Origin& origin : sources.origins) {
-      if (origin_urls.insert(origin.url()).second) {
-        *listing.provenance.add_origins() = std::move(origin);
-      }
     }
     for (const std::string& url : sources.unknown_urls) {
       listing.provenance.add_unknown_source_urls(url);
@@ -265,6 +260,23 @@ Status check_omissions_are_late(const proto::JobRecord& job, const InputSelectio
   return absl::OkStatus();
 }
 
+std::vector<proto::LateFile> describe_late_files(std::span<const std::string> late_urls,
+                                                 std::span<const proto::InputFile> listed_files,
+                                                 std::span<const proto::InputFile> origin_files) {
+  absl::flat_hash_set<std::string_view> urls(late_urls.begin(), late_urls.end());
+  std::vector<proto::LateFile> late_files;
+  for (const auto files : {listed_files, origin_files}) {
+    for (const proto::InputFile& file : files) {
+      if (urls.erase(file.url()) == 0) continue;
+      proto::LateFile& late_file = late_files.emplace_back();
+      late_file.set_url(file.url());
+      late_file.set_size_bytes(proto::get_stored_bytes(file));
+      late_file.set_version(file.version());
+    }
+  }
+  return late_files;
+}
+
 }  // namespace
 
 Result<InputListing> inspect_inputs(const proto::JobRequest& request,
@@ -339,6 +351,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
       InheritedLateFiles late,
       find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));
   for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
+  changes.late_files = describe_late_files(changes.late_urls, files, late.files);
   std::ranges::move(selection.unfinished_output_urls, std::back_inserter(changes.late_urls));
   changes.warning = std::move(late.warning);
   if (selection.sorted_urls.empty()) return changes;

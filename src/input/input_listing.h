@@ -40,6 +40,7 @@ struct InputChanges {
   std::vector<proto::InputFile> modified_files;  // With their other size or version.
   std::string warning;     // Why late_urls may be incomplete. Empty if it is complete.
   std::string sorted_url;  // Of a pinned file that an output in --exclude-sorted now holds, if any.
+  std::vector<proto::LateFile> late_files;  // Those of late_urls that are no unfinished outputs.
 };
 
 // Compares the files that the job's input URLs match now with its pinned files. Validates nothing:

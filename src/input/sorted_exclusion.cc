@@ -29,6 +29,7 @@ class SortedExclusion {
  public:
   SortedExclusion(const proto::JobRequest& request, InputSelection& selection)
       : request_(request),
+        input_matcher_(request),
         selection_(selection),
         keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) {}
 
@@ -55,6 +56,7 @@ class SortedExclusion {
       files.pop_back();
     }
     record_siblings(excluded.listed_outputs);
+    record_exclusions(excluded.listed_outputs);
     RS_RETURN_IF_ERROR(check_missing_sources(context.stop_token));
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
     refuse_changed_copies(excluded.released_copy_urls);
@@ -77,6 +79,10 @@ class SortedExclusion {
   static std::pair<uint64_t, uint64_t> get_content_key(const proto::SourceFile& source) {
     return {source.size_bytes(), source.has_digest() ? source.digest().checksum()
                                                      : absl::Hash<std::string>()(source.url())};
+  }
+
+  static size_t hash_name(std::string_view url) {
+    return absl::HashOf(remove_compression_extension(url));
   }
 
   // Finds the outputs in the input of which the excluded outputs hold all sources.
@@ -160,6 +166,7 @@ class SortedExclusion {
     const std::string& source_url = match.source.file->url();
     if (match.relation == Relation::kEqual) {
       if (source_url != url) record_copy(file, match.source);
+      sorted_name_hashes_.insert(hash_name(url));
       selection_.bad_files.erase(url);  // Its --header-prefix may have been unreadable.
       return true;
     }
@@ -204,6 +211,23 @@ class SortedExclusion {
       const std::string_view url = get_first_output_url(copy.output_url());
       copy.set_first_job_id(std::string(job_ids[url]));
       for (const uint32_t hash : url_hashes[url]) copy.add_source_url_hashes(hash);
+    }
+  }
+
+  // Tells readers whether this input continues that of an excluded output, or has replaced it.
+  void record_exclusions(std::span<const ListedOutput> outputs) {
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      proto::Exclusion& exclusion = *selection_.provenance.add_exclusions();
+      exclusion.set_output_url(outputs[index].url);
+      exclusion.set_job_id(outputs[index].manifest.job_id);
+      bool has_lost_source = false;
+      for (const proto::SourceFile& source : excluded_outputs_[index].files) {
+        const bool is_present = sorted_name_hashes_.contains(hash_name(source.url()));
+        if (!is_present && !input_matcher_.is_selected(source.url())) continue;
+        exclusion.set_shares_input(true);
+        has_lost_source = has_lost_source || !is_present;
+      }
+      exclusion.set_has_intact_sources(exclusion.shares_input() && !has_lost_source);
     }
   }
 
@@ -295,7 +319,7 @@ class SortedExclusion {
           continue;
         }
         if (found_contents_.contains(get_content_key(source))) continue;
-        const bool is_removed = is_selected(request_, source.url());
+        const bool is_removed = input_matcher_.is_selected(source.url());
         if (is_removed) (*selection_.provenance.add_removed_sources() = source).clear_digest();
         if (!source.has_digest() && (is_removed || is_same_night(output.output_url)) &&
             (has_compressed_file || file_sizes.contains(source.size_bytes())) &&
@@ -361,12 +385,14 @@ class SortedExclusion {
   }
 
   const proto::JobRequest& request_;
+  const InputMatcher input_matcher_;
   std::vector<output::OutputSources> excluded_outputs_;
   InputSelection& selection_;
   const bool keeps_duplicates_;
   absl::flat_hash_set<std::string> held_output_urls_;
   absl::flat_hash_set<std::string> refused_output_urls_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;
+  absl::flat_hash_set<size_t> sorted_name_hashes_;  // Of the files that equal a source.
   // By URL without .gz or .zst.
   absl::flat_hash_map<std::string_view, proto::InputFile*> unmatched_files_;
   std::deque<proto::InputFile> empty_files_;

@@ -108,7 +108,15 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
     return {{"url", encode_bytes(origin.url())},
             {"exclude", std::move(patterns)},
             {"header_bytes", origin.header_bytes()},
-            {"header_prefix", encode_bytes(origin.header_prefix())}};
+            {"header_prefix", encode_bytes(origin.header_prefix())},
+            {"is_reused", origin.is_reused()}};
+  });
+  writer.add_array("exclusions", provenance.exclusions_size(), [&](size_t index) -> OutputJson {
+    const proto::Exclusion& exclusion = provenance.exclusions(static_cast<int>(index));
+    return {{"output", encode_bytes(exclusion.output_url())},
+            {"job_id", exclusion.job_id()},
+            {"shares_input", exclusion.shares_input()},
+            {"has_intact_sources", exclusion.has_intact_sources()}};
   });
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
@@ -258,19 +266,28 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
     copy.set_first_job_id(element["first_job_id"].get_string());
     decode_hashes(element["source_url_hashes"], *copy.mutable_source_url_hashes());
   };
+  const auto add_exclusion = [&](const JsonField& element) {
+    proto::Exclusion& exclusion = *provenance.add_exclusions();
+    exclusion.set_output_url(element["output"].get_bytes());
+    exclusion.set_job_id(element["job_id"].get_string());
+    exclusion.set_shares_input(element["shares_input"].get_boolean());
+    exclusion.set_has_intact_sources(element["has_intact_sources"].get_boolean());
+  };
   const auto add_origin = [&](const JsonField& element) {
     proto::Origin& origin = *provenance.add_origins();
     origin.set_url(element["url"].get_bytes());
     origin.set_header_bytes(element.get_optional("header_bytes").get_unsigned());
     origin.set_header_prefix(element.get_optional("header_prefix").get_bytes());
+    origin.set_is_reused(element.get_optional("is_reused").get_boolean());
     for (const JsonField& pattern : element["exclude"].get_elements()) {
       origin.add_exclude_patterns(pattern.get_bytes());
     }
   };
-  const std::array<StreamedArray, 10> arrays = {
+  const std::array<StreamedArray, 11> arrays = {
       {{"files", kMaxElementCount, add_file},
        {"inherited_sources", kMaxElementCount, add_source},
        {"origins", kMaxElementCount, add_origin},
+       {"exclusions", kMaxElementCount, add_exclusion},
        {"skipped_files", kMaxElementCount, add_skipped_file},
        {"skipped_copies", kMaxElementCount, add_skipped_copy},
        stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),

@@ -53,6 +53,16 @@ struct OmittedFile {
 
 proto::BadFile convert_to_bad_file(const OmittedFile& omitted);
 
+// As proto::LateFile.
+struct LateFile {
+  std::string url;
+  uint64_t size_bytes = 0;
+  std::string version;
+  std::string output_url;
+
+  bool operator==(const LateFile&) const = default;
+};
+
 struct Manifest {
   std::string job_id;
   uint32_t record_size = 0;
@@ -69,6 +79,7 @@ struct Manifest {
   std::vector<ManifestRange> ranges;
   // Input that appeared or changed after the job listed it, as known at the commit.
   std::vector<std::string> late_files;
+  std::vector<LateFile> late_file_details;  // Any number for each of late_files.
   std::vector<std::string> changed_files;
   std::vector<OmittedFile> omitted_files;
   std::vector<std::string> removed_sources;

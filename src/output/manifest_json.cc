@@ -59,6 +59,18 @@ ChecksumFile decode_checksum_file(const JsonField& file) {
           static_cast<uint32_t>(file["range_count"].get_unsigned(kMaxRangeCount))};
 }
 
+OutputJson encode_late_file(const LateFile& file) {
+  return {{"url", encode_bytes(file.url)},
+          {"size_bytes", file.size_bytes},
+          {"version", encode_bytes(file.version)},
+          {"output", encode_bytes(file.output_url)}};
+}
+
+LateFile decode_late_file(const JsonField& file) {
+  return {file["url"].get_bytes(), file["size_bytes"].get_unsigned(), file["version"].get_bytes(),
+          file["output"].get_bytes()};
+}
+
 void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.job_id = root["job_id"].get_string();
   manifest.record_size = root["record_size"].get_unsigned(sort::kMaxRecordSize);
@@ -118,6 +130,10 @@ std::string serialize_manifest(const Manifest& manifest) {
   write_urls("input_urls", manifest.input_urls, writer);
   writer.add_member("input_list", manifest.input_list_path);
   write_urls("late_files", manifest.late_files, writer);
+  if (const auto& files = manifest.late_file_details; !files.empty()) {
+    writer.add_array("late_file_details", files.size(),
+                     [&](size_t index) { return encode_late_file(files[index]); });
+  }
   write_urls("changed_files", manifest.changed_files, writer);
   writer.add_array("omitted_files", manifest.omitted_files.size(), [&](size_t index) -> OutputJson {
     const auto& [url, code, message, output_url] = manifest.omitted_files[index];
@@ -152,6 +168,10 @@ Result<Manifest> parse_manifest(std::string_view content) {
          manifest.omitted_files.push_back({file["url"].get_bytes(), file["code"].get_string(),
                                            file["message"].get_bytes(),
                                            file.get_optional("output").get_bytes()});
+       }},
+      {"late_file_details", kMaxUrlCount,
+       [&](const JsonField& file) {
+         manifest.late_file_details.push_back(decode_late_file(file));
        }},
       stream_urls("removed_sources", manifest.removed_sources),
       stream_urls("input_urls", manifest.input_urls),

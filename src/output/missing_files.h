@@ -6,6 +6,7 @@
 
 #include <span>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "output/manifest.h"
@@ -13,11 +14,16 @@
 
 namespace rangesort::output {
 
+// The URL, the stored size and the version of each file.
+using FileVersions = absl::flat_hash_set<std::tuple<std::string_view, uint64_t, std::string_view>>;
+
+// Returns late_file_details, and an entry with only the URL for each other one of late_files.
+std::vector<LateFile> list_late_files(const Manifest& manifest);
+
 // Removes from each of `manifests` the late and omitted files that another of the outputs holds, or
-// that a job which merges them reads from `read_urls`. An equal URL alone proves nothing: a depot
-// may use one name every day. `sources` has one element for each manifest.
-void remove_held_files(std::span<const OutputSources> sources,
-                       const absl::flat_hash_set<std::string_view>& read_urls,
+// that a job which merges them has in `read_files`. An equal URL alone proves nothing: a depot may
+// use one name every day. `sources` has one element for each manifest.
+void remove_held_files(std::span<const OutputSources> sources, const FileVersions& read_files,
                        std::span<Manifest> manifests);
 
 }  // namespace rangesort::output

@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "base/file_version.h"
+#include "base/late_output.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
@@ -20,6 +21,21 @@ namespace {
 
 // Bounds the recursion through outputs of release 1.0: one merge a day for over a year.
 constexpr int kMaxGenerationCount = 400;
+
+// Release 1.2 and earlier ones recorded only URLs, and the sources that the input had lost.
+std::vector<proto::Exclusion> list_exclusions(const Manifest& manifest, const InputList& list) {
+  if (list.provenance && !list.provenance->exclusions().empty()) {
+    return {list.provenance->exclusions().begin(), list.provenance->exclusions().end()};
+  }
+  std::vector<proto::Exclusion> exclusions;
+  for (const std::string& url : list.options.excluded_output_urls()) {
+    proto::Exclusion& exclusion = exclusions.emplace_back();
+    exclusion.set_output_url(url);
+    exclusion.set_shares_input(true);
+    exclusion.set_has_intact_sources(manifest.removed_sources.empty());
+  }
+  return exclusions;
+}
 
 // An output with --exclude-sorted is not meant to hold all of `input_url`, unless it is the first
 // of a night: both URLs then have a date that no excluded output has. See deploy/nightly.sh.
@@ -51,10 +67,7 @@ class SourceReader {
     const proto::PinnedInputs files(packed.packed_inputs());
     RS_RETURN_IF_ERROR(count_entry(output_url));
     add_origins(output_url, manifest, list, files);
-    if (generation == 0) {
-      const auto& excluded_urls = list.options.excluded_output_urls();
-      sources_.excluded_urls = {excluded_urls.begin(), excluded_urls.end()};
-    }
+    if (generation == 0) sources_.exclusions = list_exclusions(manifest, list);
     sources_.group_starts.push_back(sources_.files.size());
     sources_.has_earlier_output |=
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
@@ -86,7 +99,10 @@ class SourceReader {
     if (list.provenance) {
       std::ranges::copy(list.provenance->origins(), std::back_inserter(sources_.origins));
     }
-    const bool has_exclusions = !list.options.excluded_output_urls().empty();
+    const bool shares_input =
+        std::ranges::any_of(list_exclusions(manifest, list), [&](const auto& exclusion) {
+          return exclusion.shares_input() || is_late_output_url(output_url);
+        });
     absl::flat_hash_set<std::string_view> urls(manifest.input_urls.begin(),
                                                manifest.input_urls.end());
     for (const proto::InputFile& file : files.get_files()) {
@@ -94,7 +110,7 @@ class SourceReader {
       urls.erase(file.sorted_output_url());
     }
     for (const std::string& url : manifest.input_urls) {
-      if (!urls.contains(url) || (has_exclusions && !is_own_directory(url, output_url, list)))
+      if (!urls.contains(url) || (shares_input && !is_own_directory(url, output_url, list)))
         continue;
       proto::Origin& origin = sources_.origins.emplace_back();
       origin.set_url(url);

@@ -24,7 +24,7 @@ struct OutputSources {
   std::vector<proto::Origin> origins;  // Of the output and of the earlier outputs in its input.
   std::vector<proto::SkippedCopy> skipped_copies;  // Likewise.
   std::set<std::string> earlier_urls;              // The outputs in its own input.
-  std::vector<std::string> excluded_urls;          // Its --exclude-sorted.
+  std::vector<proto::Exclusion> exclusions;        // Its --exclude-sorted.
   bool has_earlier_output = false;
   // Indexes in `files` at which the sources of another job start. Release 1.0 did not compare them.
   std::vector<size_t> group_starts;

@@ -9,13 +9,13 @@
 namespace rangesort::proto {
 namespace {
 
-template <typename List, typename GetUrl = std::identity>
-void add_new_entries(const List& other, List& list, GetUrl get_url = {}) {
+template <typename List, typename GetKey = std::identity>
+void add_new_entries(const List& other, List& list, GetKey get_key = {}) {
   if (other.empty()) return;
-  absl::flat_hash_set<std::string> urls;
-  for (const auto& entry : list) urls.insert(std::invoke(get_url, entry));
+  absl::flat_hash_set<std::string> keys;
+  for (const auto& entry : list) keys.insert(std::invoke(get_key, entry));
   for (const auto& entry : other) {
-    if (urls.insert(std::invoke(get_url, entry)).second) *list.Add() = entry;
+    if (keys.insert(std::invoke(get_key, entry)).second) *list.Add() = entry;
   }
 }
 
@@ -24,7 +24,11 @@ void add_new_entries(const List& other, List& list, GetUrl get_url = {}) {
 void add_file_lists(const FileLists& other, FileLists& lists) {
   add_new_entries(other.late_files(), *lists.mutable_late_files());
   add_new_entries(other.changed_files(), *lists.mutable_changed_files());
-  add_new_entries(other.omitted_files(), *lists.mutable_omitted_files(), &BadFile::url);
+  // Two nights may lack two files with one URL.
+  add_new_entries(other.late_file_details(), *lists.mutable_late_file_details(),
+                  &LateFile::SerializeAsString);
+  add_new_entries(other.omitted_files(), *lists.mutable_omitted_files(),
+                  [](const BadFile& file) { return file.url() + '\0' + file.output_url(); });
   add_new_entries(other.removed_sources(), *lists.mutable_removed_sources(), &SourceFile::url);
   std::string& warning = *lists.mutable_input_warning();
   if (warning.find(other.input_warning()) != std::string::npos) return;
@@ -34,6 +38,7 @@ void add_file_lists(const FileLists& other, FileLists& lists) {
 FileLists get_file_lists(const JobRecord& job, const std::string& own_warning) {
   FileLists lists;
   *lists.mutable_late_files() = job.late_files();
+  *lists.mutable_late_file_details() = job.late_file_details();
   *lists.mutable_changed_files() = job.changed_files();
   *lists.mutable_omitted_files() = job.provenance().bad_files();
   *lists.mutable_removed_sources() = job.provenance().removed_sources();

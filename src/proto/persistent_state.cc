@@ -98,6 +98,7 @@ void apply_input_change(const InputChange& change, JobRecord& job) {
     }
   }
   job.clear_late_files();
+  job.clear_late_file_details();
   job.clear_changed_files();
   job.clear_input_warning();
   job.set_phase(PLAN);
@@ -209,6 +210,7 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
       return apply_revocation(record.revocation(), job);
     case LogRecord::kLateFiles:
       *job.mutable_late_files() = record.late_files().late_files();
+      *job.mutable_late_file_details() = record.late_files().late_file_details();
       *job.mutable_changed_files() = record.late_files().changed_files();
       job.clear_late_output_url();
       return job.set_input_warning(record.late_files().input_warning());
@@ -287,6 +289,8 @@ void release_job(JobRecord& job) {
   provenance.clear_origins();
   provenance.clear_dropped_sources();
   provenance.clear_copies();
+  provenance.clear_exclusions();
+  job.clear_late_file_details();
   job.clear_splits();
   job.clear_mapped_splits();
   job.clear_partitioning();

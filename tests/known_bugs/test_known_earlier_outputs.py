@@ -7,7 +7,6 @@ import pytest
 from support.inputs import InputTree, convert_input_list_to_release_1_0
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
-from support.reader_warnings import list_warnings
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -81,38 +80,3 @@ def test_absent_input_mount_of_a_night_of_release_1_0_does_not_block_the_next(cl
         ["next"], "next-day", options=["--exclude-sorted", tree.get_url("day")]))
     with expect_bug():
         assert exit_status == 0
-
-
-@mark_known_bug(171)
-def test_merge_does_not_report_a_skipped_copy_as_late_after_its_compression(tree):
-    copy_path = "scans/2027-03-01/a.dat"
-    tree.write_files("in/a.dat", "scans/2027-03-02/b.dat")
-    tree.sort(["in"], "holder", ["in/a.dat"])
-    tree.write_records(copy_path, tree.records["in/a.dat"])
-    tree.sort(["scans/2027-03-01"], "sorted/2027-03-01", [],
-              ["--exclude-sorted", tree.get_url("holder"), "--allow-empty"])
-    tree.sort(["scans/2027-03-02"], "sorted/2027-03-02", ["scans/2027-03-02/b.dat"])
-    tree.sort(["sorted/*"], "before", ["scans/2027-03-02/b.dat"])
-    assert list_warnings(tree.cluster, tree.get_url("before")) == []
-    tree.write_records(f"{copy_path}.gz", tree.records[copy_path])
-    tree.storage.delete_file(copy_path)
-    tree.submit(tree.create_job(["sorted/*"], "month"), expected_status=None)
-    warnings = list_warnings(tree.cluster, tree.get_url("month"))
-    with expect_bug():
-        assert not any("a.dat.gz" in line for line in warnings)
-
-
-@mark_known_bug(171)
-def test_merge_finds_a_late_file_of_a_first_night_whose_output_is_beside_its_input(tree):
-    days = ("2027-03-01", "2027-03-02")
-    for day in days:
-        tree.write_files(f"{day}/scans/a.dat")
-        tree.sort([f"{day}/scans"], f"{day}/sorted", [f"{day}/scans/a.dat"])
-        tree.storage.delete_directory(f"{day}/scans")
-        tree.write_files(f"{day}/scans/late.dat")
-    tree.submit(tree.create_job([f"{day}/sorted" for day in days], "month"), expected_status=None)
-    manifest = json.loads(tree.storage.read_file("month/_manifest.json"))
-    late_files = json.dumps(manifest["late_files"])
-    assert f"{days[1]}/scans/late.dat" in late_files
-    with expect_bug():
-        assert f"{days[0]}/scans/late.dat" in late_files

@@ -88,6 +88,7 @@ void reconcile_input(Context& context, const proto::JobRecord& job,
 void add_removed_sources(const proto::JobRecord& job, std::span<const proto::InputFile> files,
                          std::span<const std::string> sorted_urls, proto::Provenance& provenance) {
   const OmittedNames omitted_names(provenance);
+  const input::InputMatcher input_matcher(job.request());
   absl::flat_hash_set<std::string> known_urls(sorted_urls.begin(), sorted_urls.end());
   for (const proto::InputFile& file : files) known_urls.insert(file.url());
   for (const proto::SourceFile& source : provenance.removed_sources()) {
@@ -95,7 +96,7 @@ void add_removed_sources(const proto::JobRecord& job, std::span<const proto::Inp
   }
   for (const proto::SourceFile& source : provenance.dropped_sources()) {
     if (!known_urls.contains(source.url()) && !omitted_names.contains_file(source.url()) &&
-        input::is_selected(job.request(), source.url())) {
+        input_matcher.is_selected(source.url())) {
       *provenance.add_removed_sources() = source;
     }
   }

@@ -221,9 +221,10 @@ bool has_emptied_input_url(const proto::JobRecord& job, const InputDifference& d
                            const Submission& submission) {
   proto::JobRequest request;
   *request.mutable_input_urls() = submission.provenance.empty_input_urls();
+  const input::InputMatcher input_matcher(request);
   const proto::PinnedInputs inputs(job);
   return std::ranges::any_of(difference.missing_indexes, [&](uint32_t index) {
-    return input::is_selected(request, inputs.get_file(index).url());
+    return input_matcher.is_selected(inputs.get_file(index).url());
   });
 }
 

@@ -219,6 +219,8 @@ void OutputCommit::handle_check(const OutputResult& check) {
   if (check.input_changes.ok()) {
     const std::vector<std::string>& urls = check.input_changes->late_urls;
     late_files_.mutable_late_files()->Add(urls.begin(), urls.end());
+    const std::vector<proto::LateFile>& files = check.input_changes->late_files;
+    late_files_.mutable_late_file_details()->Add(files.begin(), files.end());
     late_files_.set_input_warning(check.input_changes->warning);
   } else {
     *late_files_.mutable_late_files() = job_.job.late_files();
