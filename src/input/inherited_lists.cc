@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/late_output.h"
+#include "input/excluded_outputs.h"
 #include "output/missing_files.h"
 #include "proto/file_lists.h"
 #include "proto/input_file.h"
@@ -42,17 +44,64 @@ proto::FileLists convert_to_lists(const output::OutputSources& sources,
   return lists;
 }
 
+// A merge needs no permission to list the parent of its outputs. It then finds only -late-1, as a
+// reader does.
+Result<std::vector<ListedOutput>> list_late_outputs(const std::string& output_url) {
+  Result<std::vector<ListedOutput>> outputs = find_late_outputs(output_url, proto::JobRequest());
+  if (outputs.ok() || absl::IsUnavailable(outputs.status())) return outputs;
+  const std::string url = fmt::format("{}{}1", output_url, kLateOutputInfix);
+  Result<output::Manifest> manifest = output::read_manifest(url);
+  RS_RETURN_IF_ERROR(keep_outage(manifest.status()));
+  if (!manifest.ok()) return std::vector<ListedOutput>();
+  return std::vector<ListedOutput>{{url, *std::move(manifest)}};
+}
+
+// Adds the sources of the late outputs of `output_url` that are not in `known_urls` to late_files.
+// The night's input may be archived by now, so no listing would find them.
+Status add_late_sources(const std::string& output_url,
+                        const absl::flat_hash_set<std::string_view>& known_urls,
+                        output::Manifest& manifest, std::vector<std::string>& notices) {
+  RS_ASSIGN_OR_RETURN(const std::vector<ListedOutput> outputs, list_late_outputs(output_url));
+  absl::flat_hash_set<std::string> late_urls(manifest.late_files.begin(),
+                                             manifest.late_files.end());
+  for (const ListedOutput& late : outputs) {
+    if (known_urls.contains(late.url) || late.manifest.record_count == 0) continue;
+    notices.push_back(
+        fmt::format("the input has output={}, but not its late output={}", output_url, late.url));
+    const Result<output::OutputSources> sources = output::read_sources(late.url, late.manifest);
+    RS_RETURN_IF_ERROR(keep_outage(sources.status()));
+    if (!sources.ok()) {
+      manifest.late_files.push_back(late.url);
+      continue;
+    }
+    for (const proto::SourceFile& file : sources->files) {
+      if (late_urls.insert(file.url()).second) manifest.late_files.push_back(file.url());
+      manifest.late_file_details.push_back(
+          {file.url(), proto::get_stored_bytes(file), file.version(), output_url});
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-proto::FileLists inherit_file_lists(const InputSelection& selection,
-                                    std::span<const output::OutputSources> sources,
-                                    std::vector<std::string>& notices) {
+Result<proto::FileLists> inherit_file_lists(const std::string& output_url,
+                                            const InputSelection& selection,
+                                            std::span<const output::OutputSources> sources,
+                                            std::vector<std::string>& notices) {
   std::vector<output::Manifest> manifests(selection.outputs.size());
   std::ranges::transform(selection.outputs, manifests.begin(), [](const ListedOutput& output) {
     output::Manifest manifest = output.manifest;
     manifest.ranges = std::vector<output::ManifestRange>();  // Needs no warning about checksums.
     return manifest;
   });
+  absl::flat_hash_set<std::string_view> known_urls = {output_url};
+  for (const ListedOutput& output : selection.outputs) known_urls.insert(output.url);
+  for (size_t index = 0; index < manifests.size(); ++index) {
+    const ListedOutput& output = selection.outputs[index];
+    if (!output.is_whole || is_late_output_url(output.url)) continue;
+    RS_RETURN_IF_ERROR(add_late_sources(output.url, known_urls, manifests[index], notices));
+  }
   output::FileVersions read_files;
   for (const proto::InputFile& file : selection.files) {
     if (file.sorted_output_url().empty() && !proto::is_empty_file(file) &&

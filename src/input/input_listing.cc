@@ -72,10 +72,9 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
   }
   std::ranges::move(output::format_unknown_sources(all_sources),
                     std::back_inserter(listing.notices));
-  if (auto lists = inherit_file_lists(selection, all_sources, listing.notices);
-      lists.ByteSizeLong() > 0) {
-    *listing.provenance.mutable_inherited_lists() = std::move(lists);
-  }
+  RS_ASSIGN_OR_RETURN(proto::FileLists lists, inherit_file_lists(request.output_url(), selection,
+                                                                 all_sources, listing.notices));
+  if (lists.ByteSizeLong() > 0) *listing.provenance.mutable_inherited_lists() = std::move(lists);
   inherit_origins(selection.outputs, all_sources, listing.provenance);
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];

@@ -176,6 +176,19 @@ def test_merge_finds_a_late_file_of_a_first_night_whose_output_is_beside_its_inp
         tree.get_url(f"{day}/scans/late.dat") for day in days]
 
 
+@pytest.mark.parametrize("original_night", ["2027-02-28", "2027-03-01"])
+def test_merge_reports_new_records_under_the_name_of_a_skipped_copy(tree, original_night):
+    original_path, copy_path = f"scans/{original_night}/a.dat", "scans/2027-03-01/b.dat"
+    tree.write_files(original_path, "scans/2027-02-28/c.dat", "scans/2027-03-01/c.dat")
+    tree.write_records(copy_path, tree.records[original_path])
+    run_job(tree, ["scans/2027-02-28"], "sorted/2027-02-28")
+    run_job(tree, ["scans/2027-03-01"], "sorted/2027-03-01", "sorted/2027-02-28",
+            options=["--duplicate-files", "skip"])
+    assert run_job(tree, ["sorted/2027-03-*"], "before")["late_files"] == []
+    tree.write_files(copy_path)
+    assert run_job(tree, ["sorted/2027-03-*"], "month")["late_files"] == [tree.get_url(copy_path)]
+
+
 def test_merge_does_not_report_a_skipped_copy_as_late_after_its_compression(tree):
     copy_path = "scans/2027-03-01/a.dat"
     tree.write_files("in/a.dat", "scans/2027-03-01/b.dat")
@@ -186,3 +199,18 @@ def test_merge_does_not_report_a_skipped_copy_as_late_after_its_compression(tree
     tree.storage.delete_file(copy_path)
     run_job(tree, ["sorted/*"], "month")
     assert read_warnings(tree, "month") == ""
+
+
+@pytest.mark.all_storages
+def test_merge_without_a_late_output_of_an_archived_night_reports_its_files(tree):
+    tree.write_files("scans/a.dat")
+    run_job(tree, ["scans"], "sorted/01")
+    tree.write_files("scans/b.dat")
+    run_job(tree, ["scans"], "sorted/01-late-1", "sorted/01")
+    tree.storage.delete_directory("scans")
+    assert run_job(tree, ["sorted/??"], "month")["late_files"] == [tree.get_url("scans/b.dat")]
+    assert "scans/b.dat" in read_warnings(tree, "month")
+    assert read_warnings(tree, "month", "sorted/01-late-1") == ""
+    run_job(tree, ["sorted/01-late-1"], "rest")
+    for index, inputs in enumerate([["sorted/*"], ["sorted/01", "rest"], ["month", "rest"]]):
+        assert run_job(tree, inputs, f"complete-{index}")["late_files"] == []
