@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A copy under another name is sorted beside its original if records were added at its start, if the original has one record, or if it is nearly all filler. So is a cut, grown or recompressed copy of a range of an output in `--exclude-sorted`. Deliver only the new records, or keep the name so that a late check refuses the file.
+Known issue: A copy under another name is sorted beside its original if it changed at both ends, if it grew at its start and the original has under 16 records or was sorted by release 1.2 or earlier, if the original has one record, or if it is nearly all filler. So is a cut, grown or recompressed copy of a range of an output in `--exclude-sorted`. Deliver only the new records, or keep the name so that a late check refuses the file.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 
@@ -20,19 +20,23 @@ Range files are compared with the job's plain files. The model tester "proof" sa
 
 A digest also has the hashes of the records at indexes 16, 32 and so on up to 2,048. If a head is filler, two distinct ones of those identify the file. One would not do, since a header may end with a constant record. The input list has them only for such files, so sources of earlier releases lack them.
 
+A digest also has a hash of the last 16 records, unless they are filler, and two files with an equal one overlap. That finds a copy that grew or was cut at its start. A late check reads no tail: the listing before the seal has the maps' digests, and refuses the file then. A majority, as for heads, was rejected: it needs 16 hashes for each source, and a trailer of 9 constant records would match.
+
 Reading the larger file's first bytes, to compare their checksum with the smaller one's, was rejected. In a format with filler, all heads are equal, so the coordinator would read the whole night.
 
 ## What remains
 
 - **One record.** No rule is right. `a.dat` with record `r` and `b.dat` with `r` and more are also an idle and a busy depot with one header record, which must be sorted.
-- **Growth at the start**, and other records that are shared only after the head. Not attempted. Hashes of the last records would cover growth at one end, but a late check would have to decompress every late file on the coordinator, and a digest would double. Any overlap needs a digest that grows with the file.
+- **Records shared only in the middle.** Any overlap needs a digest that grows with the file. A tail of under 16 records may be a trailer, and earlier releases recorded none.
 - **A changed copy of an excluded output's range.** A manifest has no heads, so every late check would have to read the start of every range.
 - **Filler** of over 1,024 records, or a file that ends before the second of those indexes after its filler.
 
 ## Cost
 
+For the tail: 16 more record hashes for each block that a map reads, up to 67 bytes for each file in its result, and the optional `tail_checksum` (35 bytes) of the input list. Files that end with the same 16 distinct records are refused.
+
 Up to eight more record hashes for each file, and 34 bytes in its map's result. A late check reads up to 2,049 records of a file that has a source's filler head. It also reads the head of each excluded range that has a new file's size. The optional `body_hashes` of the input list.
 
 ## Tests
 
-`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the first two open cases. The script of the range copy passes. That of the grown copies passes for `constant_head`, and fails for its other two cases.
+`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the case of one record. `tests/integration/test_prepended_copies.py` has growth at the start, for a job, a late job and both readers; before, each sorted or read the records twice. The script of the range copy passes. That of the grown copies fails only for one record.

@@ -25,6 +25,7 @@ class SourceFile:
     head_hashes: tuple[str, ...]  # Of the records after the first. Release 1.1 recorded none.
     body_hashes: str  # Identifies a file whose head is filler. Otherwise empty.
     stored_bytes: int = 0
+    tail_checksum: str | None = None  # Of the last 16 records, unless they are filler.
 
     @property
     def has_head(self) -> bool:
@@ -49,6 +50,7 @@ def find_duplicates(files: Sequence[SourceFile], groups: Sequence[int]) -> dict[
             _match_keys(files, lambda file: _get_start_key(file, 0),
                         lambda file: not file.has_head),
             _match_keys(files, _get_body_key, lambda file: True),
+            _match_keys(files, lambda file: file.tail_checksum, lambda file: True),
             _match_names(files)):
         for index, other_index in pairs:
             if groups[index] != groups[other_index]:

@@ -12,7 +12,7 @@ from rangesort.manifest import CHECKSUM_MODULUS, Manifest, read_manifest
 from rangesort.storage import Directory, open_directory
 
 INPUT_LIST_FORMAT_VERSION = 1
-MAX_INPUT_LIST_BYTES = 764 * 2**20  # As in the rangesort program.
+MAX_INPUT_LIST_BYTES = 823 * 2**20  # As in the rangesort program.
 # Bounds the recursion through outputs of release 1.0: one merge a day for over a year.
 MAX_GENERATION_COUNT = 400
 MAX_SHOWN_REFUSAL_COUNT = 20
@@ -134,7 +134,8 @@ def _parse_file(entry: dict[str, Any], record_size: int) -> SourceFile:
     head_hashes = re.findall(".{8}", entry.get("head_hashes", ""))[:HEAD_RECORD_COUNT - 1]
     return SourceFile(decode_url(entry["url"]), size_bytes // record_size,
                       decode_url(entry["version"]), checksum, first_record_checksum,
-                      tuple(head_hashes), entry.get("body_hashes", ""), entry["size_bytes"])
+                      tuple(head_hashes), entry.get("body_hashes", ""), entry["size_bytes"],
+                      entry.get("tail_checksum"))
 
 
 def _check_checksum_sum(files: list[SourceFile], manifest: Manifest) -> None:

@@ -118,7 +118,7 @@ TEST(PublicationTest, InputListThatReadersWouldRefuseIsNotPublished) {
   proto::JobRecord job = stage_job(storage, 1, 1);
   // JSON has 6 bytes for a control character.
   const std::string url(kMiB, '\x01');
-  for (int index = 0; index < 130; ++index) job.mutable_provenance()->add_unknown_source_urls(url);
+  for (int index = 0; index < 140; ++index) job.mutable_provenance()->add_unknown_source_urls(url);
   const Status status = make_publish_request(storage, job, "epoch", 0).status();
   EXPECT_TRUE(absl::IsInvalidArgument(status));
   EXPECT_TRUE(get_message(status).starts_with("the input list of size_bytes=")) << status;

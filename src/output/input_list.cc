@@ -21,8 +21,8 @@ namespace {
 constexpr uint32_t kInputListFormatVersion = 1;
 constexpr const char* kChecksumName = "list_checksum";
 constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes("");
-// get_list_entry_bytes leaves out head_hashes and body_hashes, which take up to 218 bytes.
-constexpr uint64_t kMaxListDocumentBytes = kMaxDocumentBytes + kMaxElementCount * 218;
+// get_list_entry_bytes leaves out head_hashes, body_hashes and tail_checksum: up to 253 bytes.
+constexpr uint64_t kMaxListDocumentBytes = kMaxDocumentBytes + kMaxElementCount * 253;
 
 // By the values of RecordTerminator, SkippedFile::Reason and DuplicatePolicy.
 constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
@@ -49,6 +49,9 @@ OutputJson encode_file(const File& file) {
     element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest.head_hashes(), ""));
     if (const std::span<const uint32_t> body = sort::get_identifying_body(digest); !body.empty()) {
       element["body_hashes"] = fmt::format("{:08x}", fmt::join(body, ""));
+    }
+    if (const uint64_t checksum = sort::get_tail_checksum(digest); checksum != 0) {
+      element["tail_checksum"] = format_checksum(checksum);
     }
   }
   return element;
@@ -83,6 +86,7 @@ void decode_file(const JsonField& element, File& file) {
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   decode_hashes(element.get_optional("head_hashes"), *digest.mutable_head_hashes());
   decode_hashes(element.get_optional("body_hashes"), *digest.mutable_body_hashes());
+  digest.set_tail_checksum(element.get_optional("tail_checksum").get_checksum());
 }
 
 void add_strings(std::string_view name, const Strings& strings, DocumentWriter& writer) {

@@ -55,7 +55,10 @@ void visit_mapped_files(const proto::JobRecord& job,
       file.set_size_bytes(total.size_bytes());
       file.set_header_bytes(total.header_bytes());
       file.set_is_size_estimated(false);
-      *file.mutable_digest() = total.digest();
+      proto::ContentDigest& digest = *file.mutable_digest() = total.digest();
+      // The checksum takes an eighth of the memory.
+      digest.set_tail_checksum(sort::get_tail_checksum(digest));
+      digest.clear_tail_hashes();
       visit_file(next_index++, std::move(file));
     }
   }

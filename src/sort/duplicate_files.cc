@@ -70,6 +70,7 @@ class SourceMatcher {
     match_heads();
     match_short_heads();
     match_filler_heads();
+    match_tails();
     match_names();
     return std::move(matches_);
   }
@@ -227,6 +228,16 @@ class SourceMatcher {
     }
   }
 
+  void match_tails() {
+    absl::flat_hash_map<uint64_t, uint32_t> first_indexes;
+    for (uint32_t index = 0; index < sources_.size(); ++index) {
+      const uint64_t checksum = get_tail_checksum(get_digest(index));
+      if (checksum == 0 || sources_[index].is_head_only) continue;
+      add_match(index, first_indexes.try_emplace(checksum, index).first->second,
+                Relation::kOverlapping);
+    }
+  }
+
   // Relates two sources of several records if their keys are equal and either is selected.
   void match_keys(const auto& is_selected, Relation relation, const auto& get_key) {
     const auto is_compared = [&](uint32_t index) {
@@ -293,7 +304,13 @@ std::vector<SourceMatch> match_sources(std::span<const Source> sources, uint32_t
 void refuse_duplicate(const Source& source, const Source& earlier, Relation relation,
                       RefusalList& refusals) {
   std::string_view cause = "it is equal to";
-  if (relation == Relation::kOverlapping) cause = "it shares most of its first records with";
+  if (relation == Relation::kOverlapping) {
+    const uint64_t checksum = get_tail_checksum(source.file->digest());
+    const bool has_same_tail =
+        checksum != 0 && checksum == get_tail_checksum(earlier.file->digest());
+    cause = has_same_tail ? "it shares its last records with"
+                          : "it shares most of its first records with";
+  }
   if (relation == Relation::kUndecided) cause = "it starts like, and may be a copy of,";
   const bool is_skippable = relation == Relation::kEqual && source.output_url.empty();
   refusals.add_refusal(source.file->url(),

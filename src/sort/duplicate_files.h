@@ -25,7 +25,7 @@ struct Source {
 // In order of precedence.
 enum class Relation : uint8_t {
   kEqual,        // Size and checksum are equal.
-  kOverlapping,  // Most of the first records are equal: a grown, cut or corrected copy.
+  kOverlapping,  // Most first records, or all last ones, are equal: a grown, cut or corrected copy.
   kUndecided,    // They start alike, and the digests cannot show that the rest differs.
   kDifferent,
 };

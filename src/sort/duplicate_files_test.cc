@@ -69,6 +69,7 @@ TEST(DuplicateFilesTest, FindsEqualGrownCutAndCorrectedCopies) {
   }
   EXPECT_EQ(relate_contents(records, make_records(7, 93)), Relation::kOverlapping);
   Records corrected = records;
+  corrected.back() += 1000;  // Only the heads match.
   for (size_t index = 0; index < 8; ++index) corrected[index] += 1000;
   EXPECT_EQ(relate_contents(records, corrected), Relation::kOverlapping);
   corrected[8] += 1000;
@@ -100,6 +101,25 @@ TEST(DuplicateFilesTest, FilesThatStartWithFillerAreComparedAfterIt) {
   Records other = prepend_filler(16, make_records(5000, 100));
   other[16] = 1;
   EXPECT_EQ(relate_contents(prepend_filler(16, make_records(1, 100)), other), Relation::kDifferent);
+}
+
+TEST(DuplicateFilesTest, FindsCopiesThatGrewOrWereCutAtTheirStart) {
+  for (const size_t record_count : {16, 17, 50}) {
+    EXPECT_EQ(relate_contents(make_records(0, 100), make_records(100 - record_count, record_count)),
+              Relation::kOverlapping);
+  }
+  const auto append_trailer = [](Records records, const Records& trailer) {
+    records.insert(records.end(), trailer.begin(), trailer.end());
+    return records;
+  };
+  Records padded_trailer = make_records(900, 7);
+  padded_trailer.resize(40);
+  std::ranges::reverse(padded_trailer);
+  for (const Records& trailer : {make_records(900, 15), Records(40), padded_trailer}) {
+    EXPECT_EQ(relate_contents(append_trailer(make_records(1, 50), trailer),
+                              append_trailer(make_records(100, 50), trailer)),
+              Relation::kDifferent);
+  }
 }
 
 TEST(DuplicateFilesTest, FileWithoutHeadHashesIsUndecidedAtAnEqualFirstRecord) {

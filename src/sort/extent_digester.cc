@@ -13,13 +13,25 @@
 namespace rangesort::sort {
 namespace {
 
+using HashList = google::protobuf::RepeatedField<uint32_t>;
+
+// Requires: at most kHeadRecordCount hashes.
+bool is_filler(const HashList& hashes) {
+  static_assert(kTailRecordCount <= kHeadRecordCount);
+  std::array<uint32_t, kHeadRecordCount> sorted{};
+  const auto end = std::ranges::copy(hashes, sorted.begin()).out;
+  std::sort(sorted.begin(), end);
+  return 2 * (std::unique(sorted.begin(), end) - sorted.begin()) <= hashes.size();
+}
+
 bool has_filler_head(const proto::ContentDigest& digest) {
-  std::array<uint32_t, kHeadRecordCount - 1> hashes{};
-  if (std::cmp_not_equal(digest.head_hashes_size(), hashes.size())) return false;
-  std::ranges::copy(digest.head_hashes(), hashes.begin());
-  std::ranges::sort(hashes);
-  const size_t distinct_count = std::unique(hashes.begin(), hashes.end()) - hashes.begin();
-  return 2 * distinct_count <= hashes.size();
+  return std::cmp_equal(digest.head_hashes_size(), kHeadRecordCount - 1) &&
+         is_filler(digest.head_hashes());
+}
+
+void append_tail_hash(uint32_t hash, HashList& hashes) {
+  if (std::cmp_equal(hashes.size(), kTailRecordCount)) hashes.erase(hashes.begin());
+  hashes.Add(hash);
 }
 
 }  // namespace
@@ -43,6 +55,10 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
        index < std::min(end_index, kBodyRecordCount); index *= 2) {
     digest.add_body_hashes(static_cast<uint32_t>(hash_record(index)));
   }
+  for (uint64_t index = end_index - std::min(end_index - first_index, kTailRecordCount);
+       index < end_index; ++index) {
+    append_tail_hash(static_cast<uint32_t>(hash_record(index)), *digest.mutable_tail_hashes());
+  }
   const RecordChecksums sums = compute_record_checksums(records, record_size, first_index);
   digest.set_checksum(digest.checksum() + sums.unordered);
   digest.set_ordered_checksum(digest.ordered_checksum() + sums.ordered);
@@ -54,6 +70,16 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
   total.set_ordered_checksum(total.ordered_checksum() + next.ordered_checksum());
   total.mutable_head_hashes()->MergeFrom(next.head_hashes());
   total.mutable_body_hashes()->MergeFrom(next.body_hashes());
+  for (const uint32_t hash : next.tail_hashes())
+    append_tail_hash(hash, *total.mutable_tail_hashes());
+}
+
+uint64_t get_tail_checksum(const proto::ContentDigest& digest) {
+  const HashList& hashes = digest.tail_hashes();
+  if (std::cmp_not_equal(hashes.size(), kTailRecordCount) || is_filler(hashes)) {
+    return digest.tail_checksum();
+  }
+  return XXH3_64bits(hashes.data(), kTailRecordCount * sizeof(uint32_t));
 }
 
 std::span<const uint32_t> get_identifying_body(const proto::ContentDigest& digest) {

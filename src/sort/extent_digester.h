@@ -17,6 +17,9 @@ inline constexpr uint64_t kHeadRecordCount = 16;
 // this count.
 inline constexpr uint64_t kBodyRecordCount = 128 * kHeadRecordCount + 1;
 
+// The records at the end of a file that identify a copy with more or fewer records at its start.
+inline constexpr uint64_t kTailRecordCount = 16;
+
 // Adds `records`, which start at `first_index` of their file, to the digest of the extent that
 // starts at `extent_index`. Returns their compute_record_checksum.
 uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
@@ -29,6 +32,10 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
 // and the head is filler: too few of its records are distinct for a majority. A single record may
 // be the end of a constant header.
 std::span<const uint32_t> get_identifying_body(const proto::ContentDigest& digest);
+
+// Returns a hash of the last kTailRecordCount records. Returns 0 if they are unknown or fewer, or
+// if at most half of them are distinct, as with filler.
+uint64_t get_tail_checksum(const proto::ContentDigest& digest);
 
 inline bool is_same_content(const proto::ContentDigest& left, const proto::ContentDigest& right) {
   return left.checksum() == right.checksum() && left.ordered_checksum() == right.ordered_checksum();

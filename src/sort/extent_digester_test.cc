@@ -46,6 +46,13 @@ TEST(ExtentDigesterTest, DigestOfFileIsIndependentOfItsDivisionIntoExtents) {
                               compute_file_digest("aabbccdd", {2, 6, 8})));
 }
 
+TEST(ExtentDigesterTest, TailChecksumSpansExtents) {
+  const std::string content = "0123456789abcdefghijklmnopqrstuvwxyzABCD";
+  const uint64_t checksum = get_tail_checksum(compute_file_digest(content.substr(8), {32}));
+  EXPECT_NE(checksum, 0);
+  EXPECT_EQ(get_tail_checksum(compute_file_digest(content, {2, 36, 38, 40})), checksum);
+}
+
 TEST(ExtentDigesterTest, HeadHashesSpanExtents) {
   const std::string content = "0123456789abcdefghijklmnopqrstuvwxyzABCD";
   const proto::ContentDigest whole = compute_file_digest(content, {40});
