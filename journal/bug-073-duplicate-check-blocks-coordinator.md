@@ -1,8 +1,6 @@
 # Bug 73: the duplicate check blocks the coordinator
 
-State: open
-
-Known issue: With over 100,000 files whose first records overlap, the duplicate check blocks the coordinator for 10 s or more, and workers reconnect. The job still succeeds; wait, or deliver fewer and larger files.
+State: fixed
 
 First recorded in [duplicate-files.md](duplicate-files.md), and listed as open by the model tester "known", on 2b3457f.
 
@@ -16,8 +14,14 @@ With 150,000 such files, `status` took 12 s, and the worker was disconnected onc
 
 ## Fix
 
-Not attempted yet. An earlier change (d092c29) shortened the check only for distinct heads.
+The operation that lists the input before the seal finds the duplicates too, on its own thread. The event loop only applies the result. If the maps' results have changed meanwhile, the operation is repeated.
+
+An earlier change (d092c29) shortened the check only for distinct heads. A separate operation was rejected: it would copy the digests twice for `--exclude-sorted`.
+
+## Cost
+
+That operation gets a copy of the digests and of the inherited sources. The check takes as long as before, and also runs if the listing then shows a change.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_duplicate_check_of_many_similar_files_disconnects_no_worker`. It is marked `large`, and its result depends on the machine's speed.
+`test_coordinator_runs_during_the_duplicate_check` in `tests/faults/test_slow_duplicate_check.py` blocks the check at a fault point, and requires a status. It replaces an expected failure with 200,000 files, whose result depended on the machine's speed.

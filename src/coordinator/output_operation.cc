@@ -8,6 +8,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_version.h"
+#include "base/runtime.h"
 #include "base/units.h"
 #include "coordinator/excluded_outputs.h"
 #include "input/input_listing.h"
@@ -15,9 +16,11 @@
 #include "output/checksum_staging.h"
 #include "output/manifest.h"
 #include "output/publication.h"
+#include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/input_reconciliation.h"
+#include "sort/duplicate_files.h"
 #include "storage/object_storage.h"
 #include "storage/url.h"
 
@@ -39,6 +42,29 @@ Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   return input::find_input_changes(job);
 }
 
+// Files with similar heads take minutes, which the event loop cannot spare.
+Result<std::vector<std::string>> find_duplicate_urls(const proto::JobRecord& job) {
+  // Versions take a fifth of the memory, and are compared only with a source that has no digest.
+  const bool needs_versions =
+      !std::ranges::all_of(job.provenance().inherited_sources(), &proto::SourceFile::has_digest);
+  const proto::PinnedInputs inputs(job);
+  std::vector<proto::SourceFile> sources;
+  sources.reserve(inputs.get_count());
+  std::vector<proto::SourceFile> ranges;  // Of earlier outputs.
+  std::vector<std::string> urls;
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (!file.has_digest()) return urls;  // The job cannot be sealed yet.
+    proto::SourceFile source = proto::make_source_file(file);
+    if (!needs_versions) delete source.release_version();
+    (file.sorted_output_url().empty() ? sources : ranges).push_back(std::move(source));
+  }
+  RS_RETURN_IF_ERROR(inject_fault("coordinator.duplicate_check"));
+  RS_ASSIGN_OR_RETURN(const std::vector<uint32_t> indexes,
+                      sort::find_duplicate_files(sources, job.provenance(), job.request(), ranges));
+  for (const uint32_t index : indexes) urls.push_back(sources[index].url());
+  return urls;
+}
+
 OutputResult list_input(const proto::JobRecord& job) {
   const auto inspect_input = [&]() -> Result<input::InputListing> {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
@@ -50,9 +76,11 @@ OutputResult list_input(const proto::JobRecord& job) {
     }
     return listing;
   };
+  Result<std::vector<std::string>> duplicate_urls = find_duplicate_urls(job);
+  release_free_memory();
   Result<input::InputListing> listing = inspect_input();
   if (!listing.ok()) return {.status = listing.status()};
-  return {.listing = *std::move(listing)};
+  return {.listing = *std::move(listing), .duplicate_urls = std::move(duplicate_urls)};
 }
 
 Result<std::optional<output::Manifest>> find_manifest(storage::OutputStorage& storage,

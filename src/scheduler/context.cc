@@ -154,12 +154,14 @@ std::optional<OutputResult> Context::poll_output_operation(
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
     *operation.job.mutable_provenance()->mutable_copies() = job.provenance().copies();
+    *operation.job.mutable_provenance()->mutable_inherited_sources() =
+        job.provenance().inherited_sources();
   }
-  const bool compares_files = kind == OutputOperation::Kind::kCheck ||
-                              (kind == OutputOperation::Kind::kListInput &&
-                               !job.request().input_options().excluded_output_urls().empty());
+  const bool needs_digests = kind == OutputOperation::Kind::kListInput ||
+                             kind == OutputOperation::Kind::kCheck ||
+                             kind == OutputOperation::Kind::kPublish;
   // A job that was migrated in its commit has no splits, and its digests in its list of files.
-  if ((kind == OutputOperation::Kind::kPublish || compares_files) && job.has_plan()) {
+  if (needs_digests && job.has_plan()) {
     proto::InputPacker packer;
     partition::visit_mapped_files(
         job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });

@@ -75,16 +75,17 @@ struct OutputOperation {
     // Prepare the staging directory. If the job has a commit decision and has since lost a range,
     // first stop the publishers of that decision, where storage can.
     kPrepare,
-    kListInput,  // Inspect the input as for a submission. It ignores the manifest.
-    kCheck,      // Find damaged accepted files, and list the input again.
-    kPublish,    // Publish the accepted files. If one is damaged, answer as for kCheck.
-    kCleanUp,    // Delete the staged files that the commit record does not list.
+    // Inspect the input as for a submission, and find its duplicates. It ignores the manifest.
+    kListInput,
+    kCheck,    // Find damaged accepted files, and list the input again.
+    kPublish,  // Publish the accepted files. If one is damaged, answer as for kCheck.
+    kCleanUp,  // Delete the staged files that the commit record does not list.
   };
   Kind kind;
   // kCheck and kPublish get all but mapped_splits. The others get job_id, state, phase, request,
   // staging_url, commit_decided, publication_index and committed_url_hashes; kPrepare, after a
-  // decision, also accepted_files; kListInput also packed_inputs and
-  // provenance.copies. packed_inputs has the digests for kPublish, and for --exclude-sorted.
+  // decision, also accepted_files; kListInput also packed_inputs, provenance.copies and
+  // provenance.inherited_sources. packed_inputs has the digests of the mapped files.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
   std::optional<PendingListing> pending_listing;  // For kCheck: that of its previous attempt.
@@ -102,6 +103,8 @@ struct OutputResult {
   proto::RetainedFiles retained_files;          // Set by kPrepare.
   std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
   input::InputListing listing;                  // Set by kListInput.
+  // Set by kListInput if all files are mapped: the URLs to skip, or the refusal of a duplicate.
+  Result<std::vector<std::string>> duplicate_urls = std::vector<std::string>();
   // Set by kCheck. For the time, see storage::PublishRequest.
   Result<input::InputChanges> input_changes = input::InputChanges();
   std::optional<SteadyTime> listing_expiry_time;

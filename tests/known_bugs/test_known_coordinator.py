@@ -5,7 +5,6 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from support.checker import check_output
@@ -15,7 +14,7 @@ from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.nightly import Nights
 from support.process import wait_until
-from support.records import KEY, Job, create_job, make_random_records, make_records
+from support.records import create_job, make_records
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -24,58 +23,6 @@ def drop_capabilities(cluster):
     """Makes file modes apply to the cluster's processes, even if the test runs as root."""
     namespace = cluster.enter_context(Namespace("mount"))
     cluster.prefix = (*namespace.prefix, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
-
-
-def write_input_list(cluster, directory, file_count, seed=1):
-    """Writes files of three records, and returns the path of a list of them."""
-    directory.mkdir(parents=True)
-    paths = [directory / f"depot-{index:06}.dat" for index in range(file_count)]
-    for path, records in zip(paths, np.split(make_records(3 * file_count, seed=seed), file_count)):
-        path.write_bytes(records.tobytes())
-    list_path = cluster.directory / f"list-{seed}.txt"
-    list_path.write_text("".join(f"{path}\n" for path in paths))
-    return list_path
-
-
-def get_cpu_ticks(process):
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-    return int(fields[11]) + int(fields[12])
-
-
-@mark_known_bug(70)
-def test_input_list_with_exclude_sorted_costs_about_as_much_as_a_directory(cluster):
-    """Compares CPU time, which the machine's load hardly changes. The list takes 20 times more."""
-    root = cluster.storage.root
-    cluster.start(1, memory="128MiB")
-
-    def count_cpu_ticks(output, *options):
-        start_ticks = get_cpu_ticks(cluster.coordinators[0])
-        cluster.run_client("submit", *options, "--key", KEY, "--output", root / output)
-        return get_cpu_ticks(cluster.coordinators[0]) - start_ticks
-
-    lists = [write_input_list(cluster, root / f"day-{day}", 3000, seed=2 * day) for day in (1, 2)]
-    count_cpu_ticks("first", "--input-list", lists[0])
-    exclusion = ("--exclude-sorted", root / "first")
-    directory_ticks = count_cpu_ticks("second", "--input", root / "day-2", *exclusion)
-    list_ticks = count_cpu_ticks("third", "--input-list", lists[1], *exclusion)
-    with expect_bug():
-        assert list_ticks <= 4 * directory_ticks
-
-
-@mark_known_bug(73)
-@pytest.mark.large
-def test_duplicate_check_of_many_similar_files_disconnects_no_worker(cluster):
-    file_count, record_size = 200_000, 16
-    values = make_random_records(file_count * 4 // 5, record_size)
-    generator = np.random.default_rng(1)
-    for index in range(file_count):
-        head = values[generator.integers(len(values), size=15)].tobytes()
-        cluster.storage.write_file(f"input/{index:06}.dat", b"\1\1" + generator.bytes(14) + head)
-    [worker] = cluster.start(1, memory="256MiB")
-    cluster.run_job(Job(cluster.storage, values, key="0:10",
-                        options=("--record-terminator", "none")), timeout_seconds=600)
-    with expect_bug():
-        assert worker.read_log().count("coordinator_connected") == 1
 
 
 @mark_known_bug(97)

@@ -105,15 +105,19 @@ void InputSeal::advance() {
     return;
   }
   input_.reset();
-  const size_t failure_count = maps_.get_input_failures().size();
-  if (!listed_failure_count_) listed_failure_count_ = failure_count;
+  if (!listed_map_state_) listed_map_state_ = get_map_state();
   std::optional<OutputResult> result =
       job_.context.poll_output_operation(job_.job, OutputOperation::Kind::kListInput);
   if (!result) return;
-  // Only a later listing can explain a later failure.
-  if (std::exchange(listed_failure_count_, std::nullopt) != failure_count) return advance();
-  if (result->status.ok()) return handle_listing(std::move(result->listing));
+  // Only a later listing can explain a later failure, or find the duplicates of later content.
+  if (std::exchange(listed_map_state_, std::nullopt) != get_map_state()) return advance();
+  if (result->status.ok()) return handle_listing(*std::move(result));
   job_.error = create_listing_error(result->status);
+}
+
+std::pair<size_t, uint64_t> InputSeal::get_map_state() const {
+  const size_t failure_count = maps_.get_input_failures().size();
+  return {failure_count, failure_count == 0 ? partition::rank_runs(job_.job).seal_hash : 0};
 }
 
 std::vector<proto::BadFile> InputSeal::list_bad_files() const {
@@ -132,7 +136,8 @@ std::vector<proto::BadFile> InputSeal::list_bad_files() const {
   return files;
 }
 
-void InputSeal::handle_listing(input::InputListing listing) {
+void InputSeal::handle_listing(OutputResult result) {
+  input::InputListing& listing = result.listing;
   const proto::JobRecord& job = job_.job;
   // Some file systems give other inode numbers in each listing, so those cost one comparison.
   const InputDifference difference(job, listing.files,
@@ -146,7 +151,7 @@ void InputSeal::handle_listing(input::InputListing listing) {
                          listing.sorted_urls, /*change_count=*/1);
   }
   listing = {};  // Lowers the peak memory of confirm_input.
-  if (maps_.get_input_failures().empty()) return confirm_input();
+  if (maps_.get_input_failures().empty()) return confirm_input(result.duplicate_urls);
   if (const std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
     return handle_bad_files(bad_files);
   }
@@ -216,16 +221,14 @@ void InputSeal::handle_bad_files(const std::vector<proto::BadFile>& bad_files) {
   job_.needs_restart = true;
 }
 
-void InputSeal::confirm_input() {
+void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_urls) {
   const proto::JobRecord& job = job_.job;
-  // Versions take a fifth of the memory, and are compared only with a source that has no digest.
-  const bool needs_versions =
-      !job.provenance().removed_sources().empty() ||
-      !std::ranges::all_of(job.provenance().inherited_sources(), &proto::SourceFile::has_digest);
+  const bool has_removed_sources = !job.provenance().removed_sources().empty();
   proto::InputPacker packer;
   std::vector<proto::SourceFile> sources;
-  sources.reserve(job.packed_inputs().file_count() + job.provenance().removed_sources_size());
-  std::vector<proto::SourceFile> ranges;  // Of earlier outputs.
+  if (has_removed_sources) {
+    sources.reserve(job.packed_inputs().file_count() + job.provenance().removed_sources_size());
+  }
   std::optional<std::pair<uint32_t, proto::InputFile>> corrupt_file;
   std::optional<std::string> unread_url;
   partition::visit_mapped_files(job, [&](uint32_t index, proto::InputFile file) {
@@ -233,9 +236,7 @@ void InputSeal::confirm_input() {
     if (!corrupt_file && is_range_file(file) && file.digest().checksum() != file.checksum()) {
       corrupt_file.emplace(index, file);
     }
-    proto::SourceFile source = proto::make_source_file(file);
-    if (!needs_versions) delete source.release_version();
-    (file.sorted_output_url().empty() ? sources : ranges).push_back(std::move(source));
+    if (has_removed_sources) sources.push_back(proto::make_source_file(file));
     file.clear_digest();
     packer.add_file(std::move(file));
   });
@@ -248,10 +249,9 @@ void InputSeal::confirm_input() {
     return;
   }
   if (corrupt_file) return handle_corrupt_range(corrupt_file->first, corrupt_file->second);
-  if (!check_duplicates(sources, ranges)) return;
+  if (!check_duplicates(duplicate_urls)) return;
   proto::InputSet input = std::move(packer).finish_set();
   *input.mutable_provenance() = job.provenance();
-  std::ranges::move(ranges, std::back_inserter(sources));
   drop_renamed_sources(std::move(sources), job.request().record_size(),
                        *input.mutable_provenance());
   if (const auto message =
@@ -277,18 +277,14 @@ void InputSeal::handle_corrupt_range(uint32_t file_index, const proto::InputFile
   reread_files(job_.context, job_.job, file_index, 1);
 }
 
-bool InputSeal::check_duplicates(std::span<const proto::SourceFile> sources,
-                                 std::span<const proto::SourceFile> ranges) {
+bool InputSeal::check_duplicates(const Result<std::vector<std::string>>& duplicate_urls) {
   const proto::JobRecord& job = job_.job;
-  const Result<std::vector<uint32_t>> skipped_indexes =
-      sort::find_duplicate_files(sources, job.provenance(), job.request(), ranges);
-  if (!skipped_indexes.ok()) {
-    job_.error = proto::convert_to_job_error(ErrorCode::kInputDuplicate, skipped_indexes.status());
+  if (!duplicate_urls.ok()) {
+    job_.error = proto::convert_to_job_error(ErrorCode::kInputDuplicate, duplicate_urls.status());
     return false;
   }
-  if (skipped_indexes->empty()) return true;
-  std::set<std::string_view> urls;
-  for (const uint32_t index : *skipped_indexes) urls.insert(sources[index].url());
+  if (duplicate_urls->empty()) return true;
+  const std::set<std::string_view> urls(duplicate_urls->begin(), duplicate_urls->end());
   job_.context.record_event(
       job, "duplicates_skipped",
       fmt::format("file_count={}, first path={}", urls.size(), *urls.begin()));

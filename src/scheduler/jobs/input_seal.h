@@ -25,19 +25,20 @@ class InputSeal {
   void append_seal(proto::Seal seal);
 
  private:
+  // Returns the number of input failures and, if there is none, a hash of what the maps have read.
+  std::pair<size_t, uint64_t> get_map_state() const;
   std::vector<proto::BadFile> list_bad_files() const;
-  void handle_listing(input::InputListing listing);
+  void handle_listing(OutputResult result);
   void follow_listing(input::InputListing listing, const InputDifference& difference);
   void handle_bad_files(const std::vector<proto::BadFile>& bad_files);
-  void confirm_input();
+  void confirm_input(const Result<std::vector<std::string>>& duplicate_urls);
   void handle_corrupt_range(uint32_t file_index, const proto::InputFile& file);
-  bool check_duplicates(std::span<const proto::SourceFile> sources,
-                        std::span<const proto::SourceFile> ranges);
+  bool check_duplicates(const Result<std::vector<std::string>>& duplicate_urls);
 
   ExecutionContext& job_;
   MapStage& maps_;
-  // The number of input failures when the listing in flight was requested.
-  std::optional<size_t> listed_failure_count_;
+  // As get_map_state, when the listing in flight was requested.
+  std::optional<std::pair<size_t, uint64_t>> listed_map_state_;
   std::optional<proto::InputSet> input_;
   bool is_prepared_ = false;
 };
