@@ -1,8 +1,6 @@
 # Bug 80: a blocked task, a failed thread creation and a read of many outputs are not handled
 
-State: partly fixed
-
-Known issue: A read of many outputs has no memory bound. Read fewer outputs at once.
+State: fixed
 
 Found by the model tester "design", by reading, on 2b3457f.
 
@@ -20,10 +18,14 @@ Threads: `run_in_parallel` continues with the threads that it has. Every other t
 
 Blocked task: a worker that ends without a signal destroys its service on another thread, waits 2 s for it, and exits with its own status and error.
 
+Many outputs: `read` and `ranges` load the sources in batches of 192 MiB of input lists, and compare each pair of batches. Afterwards they keep only the sources with the URL of a missing file. A limit with a refusal was rejected, since it would refuse reads that work. The pages of a checksum file are freed after its last range. Each output still takes its manifest and 2 MiB of read-ahead, as in any merge. The Python reader is unchanged.
+
 ## Cost
 
-One allocation for each thread.
+One allocation for each thread. A merged read sends one more concurrent HEAD or `stat` for each output. Beyond one batch, about 500,000 sources, input lists are read again: `n` batches take `n(n+1)/2` loads.
 
 ## Tests
 
 `test_command_that_cannot_create_a_thread_names_the_limit` (an abort on 2b3457f) and `test_worker_with_a_blocked_task_exits_if_its_coordinator_refuses_it` (no exit within 180 s on 2b3457f), in `tests/faults/test_process_limits.py`.
+
+`MergedOutputsTest` uses small batches, and finds a repeated source and a late file's holder in any two of them. It tests a new function, so it could not run before the fix. The memory itself was not measured.

@@ -87,20 +87,6 @@ OwnedUrlSet list_predecessors(const OutputSources& other) {
   return urls;
 }
 
-// Returns the late and omitted files of `manifests`, and the final names of the uploads among them.
-OwnedUrlSet list_missing_urls(std::span<const Manifest> manifests) {
-  OwnedUrlSet urls;
-  const auto add_url = [&](const std::string& url) {
-    urls.insert(url);
-    urls.emplace(remove_upload_suffix(url));
-  };
-  for (const Manifest& manifest : manifests) {
-    std::ranges::for_each(manifest.late_files, add_url);
-    std::ranges::for_each(manifest.omitted_files, add_url, &OmittedFile::url);
-  }
-  return urls;
-}
-
 // Whether the job of `other` has followed that of `output`. Clocks may step, so they decide only
 // for jobs that have no record of each other.
 bool is_later_job(const OutputSources& other, const Manifest& other_manifest,
@@ -131,6 +117,19 @@ void remove_files(const FileVersions& files, const auto& is_held, Manifest& mani
 }
 
 }  // namespace
+
+OwnedUrlSet list_missing_urls(std::span<const Manifest> manifests) {
+  OwnedUrlSet urls;
+  const auto add_url = [&](const std::string& url) {
+    urls.insert(url);
+    urls.emplace(remove_upload_suffix(url));
+  };
+  for (const Manifest& manifest : manifests) {
+    std::ranges::for_each(manifest.late_files, add_url);
+    std::ranges::for_each(manifest.omitted_files, add_url, &OmittedFile::url);
+  }
+  return urls;
+}
 
 std::vector<LateFile> list_late_files(const Manifest& manifest) {
   std::vector<LateFile> files = manifest.late_file_details;

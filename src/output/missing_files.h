@@ -4,7 +4,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -16,6 +18,10 @@ namespace rangesort::output {
 
 // The URL, the stored size and the version of each file.
 using FileVersions = absl::flat_hash_set<std::tuple<std::string_view, uint64_t, std::string_view>>;
+
+// Returns the late and omitted files of `manifests`, and the final names of the uploads among them.
+// Only sources with these URLs matter to remove_held_files.
+std::set<std::string, std::less<>> list_missing_urls(std::span<const Manifest> manifests);
 
 // Returns late_file_details, and an entry with only the URL for each other one of late_files.
 std::vector<LateFile> list_late_files(const Manifest& manifest);

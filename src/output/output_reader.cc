@@ -2,15 +2,13 @@
 
 #include <algorithm>
 #include <deque>
-#include <iterator>
 #include <tuple>
 
 #include "base/late_output.h"
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "output/manifest.h"
-#include "output/missing_files.h"
-#include "output/sources.h"
+#include "output/merged_outputs.h"
 
 namespace rangesort::output {
 namespace {
@@ -26,33 +24,6 @@ bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& ri
   };
   return left.get_record_size() == right.get_record_size() &&
          std::ranges::equal(left.get_fields(), right.get_fields(), {}, get_order, get_order);
-}
-
-// Returns the warnings, without the late and omitted files that another of `outputs` holds.
-Result<std::vector<std::string>> check_merged_outputs(
-    const std::vector<OutputReader::Output>& outputs, proto::DuplicatePolicy duplicate_files) {
-  std::vector<OutputSources> sources(outputs.size());
-  RS_RETURN_IF_ERROR(
-      run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
-        RS_ASSIGN_OR_RETURN(sources[index],
-                            read_sources(outputs[index].url, outputs[index].manifest));
-        return absl::OkStatus();
-      }));
-  std::vector<std::string> warnings;
-  if (duplicate_files != proto::DUPLICATES_KEEP) {
-    RefusalList refusals;
-    find_repeated_sources(sources, outputs[0].manifest.record_size, refusals);
-    RS_RETURN_IF_ERROR(refusals.get_status());
-    warnings = format_unknown_sources(sources);
-  }
-  std::vector<Manifest> manifests(outputs.size());
-  std::ranges::transform(outputs, manifests.begin(), &OutputReader::Output::manifest);
-  remove_held_files(sources, /*read_urls=*/{}, manifests);
-  for (size_t index = 0; index < outputs.size(); ++index) {
-    std::ranges::move(get_manifest_warnings(outputs[index].url, manifests[index]),
-                      std::back_inserter(warnings));
-  }
-  return warnings;
 }
 
 }  // namespace

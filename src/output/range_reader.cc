@@ -30,6 +30,11 @@ Result<uint64_t> ChecksumFileReader::read_checksum(uint64_t checksum_index) {
   return pages_[first_index][checksum_index - first_index];
 }
 
+void ChecksumFileReader::release_pages(uint64_t end_index) {
+  const MutexLock lock(&mutex_);
+  if (end_index * kBlockChecksumBytes == file_.size_bytes()) pages_.clear();
+}
+
 RangeReader::RangeReader(const Manifest& manifest, const ManifestRange& range,
                          proto::InputFile file, ChecksumFileReader* checksums,
                          uint64_t first_checksum_index)
@@ -71,6 +76,12 @@ Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> reco
     }
   }
   return absl::OkStatus();
+}
+
+void RangeReader::release_checksums() const {
+  if (checksums_ == nullptr) return;
+  checksums_->release_pages(first_checksum_index_ +
+                            divide_rounding_up(range_.record_count, block_record_count_));
 }
 
 }  // namespace rangesort::output

@@ -31,6 +31,8 @@ class ChecksumFileReader {
 
   const std::string& get_url() const { return file_.url(); }
   Result<uint64_t> read_checksum(uint64_t checksum_index);
+  // Frees the cached pages if `end_index` is the end of the file.
+  void release_pages(uint64_t end_index);
 
  private:
   const proto::InputFile file_;
@@ -54,6 +56,10 @@ class RangeReader {
 
   // Fills `records` with `blocks`, one or more whole blocks. Returns kDataLoss if one is corrupt.
   Status read_blocks(RecordInterval blocks, std::span<std::byte> records) const;
+
+  // Frees the pages of the checksum file if this is its last range. Otherwise a read would keep
+  // 32 MB for each TB.
+  void release_checksums() const;
 
  private:
   const ManifestRange& range_;

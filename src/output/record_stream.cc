@@ -48,6 +48,7 @@ Result<RecordChunk> RecordStream::read_chunk() {
     pending_chunks_.pop_front();
     RS_ASSIGN_OR_RETURN(const uint64_t checksum, pending.record_checksum.get());
     file_checksum_ += checksum;
+    if (pending.is_last_of_file) files_.get_reader(pending.range_index).release_checksums();
     if (pending.needs_file_checksum && pending.is_last_of_file) {
       RS_RETURN_IF_ERROR(check_range_checksum(files_.get_manifest().ranges[pending.range_index],
                                               files_.get_reader(pending.range_index).get_url(),

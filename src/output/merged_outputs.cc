@@ -1,0 +1,103 @@
+#include "output/merged_outputs.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/parallel.h"
+#include "output/missing_files.h"
+#include "output/record_selection.h"
+#include "output/sources.h"
+#include "storage/extents.h"
+#include "storage/url.h"
+
+namespace rangesort::output {
+namespace {
+
+using Batch = std::span<const OutputReader::Output>;
+
+// Each batch has one output, or input lists of at most `max_batch_bytes`.
+Result<std::vector<Batch>> divide_outputs(Batch outputs, uint64_t max_batch_bytes) {
+  std::vector<uint64_t> list_bytes(outputs.size());
+  RS_RETURN_IF_ERROR(run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) {
+    const auto& [url, manifest] = outputs[index];
+    const auto file = storage::pin_file(storage::join_url(url, manifest.input_list_path));
+    if (file.ok()) list_bytes[index] = file->size_bytes();
+    return keep_outage(file.status());  // read_sources reports any other error.
+  }));
+  std::vector<Batch> batches;
+  uint64_t batch_bytes = 0;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    batch_bytes += list_bytes[index];
+    if (batches.empty() || batch_bytes > max_batch_bytes) {
+      batches.push_back(outputs.subspan(index, 1));
+      batch_bytes = list_bytes[index];
+    } else {
+      batches.back() = {batches.back().data(), batches.back().size() + 1};
+    }
+  }
+  return batches;
+}
+
+Status append_sources(Batch batch, std::vector<OutputSources>& sources) {
+  const size_t first_index = sources.size();
+  sources.resize(first_index + batch.size());
+  return run_in_parallel(batch.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
+    RS_ASSIGN_OR_RETURN(sources[first_index + index],
+                        read_sources(batch[index].url, batch[index].manifest));
+    return absl::OkStatus();
+  });
+}
+
+// Compares `sources` with each other and with `later_batches`. Adds the notices that `warnings`
+// lacks.
+Status compare_sources(std::vector<OutputSources>& sources, std::span<const Batch> later_batches,
+                       uint32_t record_size, std::vector<std::string>& warnings) {
+  const size_t output_count = sources.size();
+  for (size_t index = 0; index < std::max<size_t>(later_batches.size(), 1); ++index) {
+    if (!later_batches.empty()) RS_RETURN_IF_ERROR(append_sources(later_batches[index], sources));
+    RefusalList refusals;
+    find_repeated_sources(sources, record_size, refusals);
+    RS_RETURN_IF_ERROR(refusals.get_status());
+    for (std::string& notice : format_unknown_sources(sources)) {
+      if (std::ranges::count(warnings, notice) == 0) warnings.push_back(std::move(notice));
+    }
+    sources.resize(output_count);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> check_merged_outputs(std::span<const OutputReader::Output> outputs,
+                                                      proto::DuplicatePolicy duplicate_files,
+                                                      uint64_t max_batch_bytes) {
+  std::vector<Manifest> manifests(outputs.size());
+  std::ranges::transform(outputs, manifests.begin(), &OutputReader::Output::manifest);
+  const auto missing_urls = list_missing_urls(manifests);
+  std::vector<std::string> warnings;
+  std::vector<OutputSources> sources;  // Only with the files that remove_held_files needs.
+  RS_ASSIGN_OR_RETURN(const std::vector<Batch> batches, divide_outputs(outputs, max_batch_bytes));
+  for (size_t index = 0; index < batches.size(); ++index) {
+    std::vector<OutputSources> batch;
+    RS_RETURN_IF_ERROR(append_sources(batches[index], batch));
+    if (duplicate_files != proto::DUPLICATES_KEEP) {
+      RS_RETURN_IF_ERROR(compare_sources(batch, std::span(batches).subspan(index + 1),
+                                         manifests[0].record_size, warnings));
+    }
+    for (OutputSources& output : batch) {
+      std::erase_if(output.files,
+                    [&](const auto& file) { return !missing_urls.contains(file.url()); });
+      output.files.shrink_to_fit();
+      output.skipped_copies = std::vector<proto::SkippedCopy>();
+      sources.push_back(std::move(output));
+    }
+  }
+  remove_held_files(sources, /*read_files=*/{}, manifests);
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    std::ranges::move(get_manifest_warnings(outputs[index].url, manifests[index]),
+                      std::back_inserter(warnings));
+  }
+  return warnings;
+}
+
+}  // namespace rangesort::output
