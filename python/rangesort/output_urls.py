@@ -2,6 +2,7 @@
 
 import collections
 import fnmatch
+import itertools
 import os
 import re
 import warnings
@@ -69,7 +70,7 @@ def get_first_output_url(url: str) -> str:
 
 def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
     """Returns a warning for each finished OUTPUT-late-N that is not in `output_urls`, although
-    OUTPUT is. If the parent of OUTPUT cannot be listed, finds only OUTPUT-late-1."""
+    OUTPUT is. If the parent of OUTPUT cannot be listed, finds only the first one."""
     first_names_by_parent = collections.defaultdict(list)
     for url in output_urls:
         head, slash, name = url.rpartition("/")
@@ -82,7 +83,8 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
             names, is_listed = parent.list_directories(os.path.commonprefix(first_names)), True
         except (FileNotFoundError, PermissionError, UnsupportedRequestError):
             # A gateway may serve only objects.
-            names, is_listed = [f"{name}-late-1" for name in first_names], False
+            names = [_get_next_late_name(parent, name, output_urls) for name in first_names]
+            is_listed = False
         for name in names:
             match, url = LATE_OUTPUT_NAME.fullmatch(name), _join_url(parent, name)
             if not match or match[1] not in first_names or (
@@ -97,6 +99,12 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
                 messages.append(f"output={_join_url(parent, match[1])} lacks the records of its "
                                 f"late output={url}: read both together")
     return messages
+
+
+def _get_next_late_name(parent: Directory, first_name: str, output_urls: Sequence[str]) -> str:
+    """Returns the first FIRST_NAME-late-N that is not in `output_urls`."""
+    names = (f"{first_name}-late-{number}" for number in itertools.count(1))
+    return next(name for name in names if _join_url(parent, name) not in output_urls)
 
 
 def _find_s3_staging_url(parent: Directory, name: str) -> str:

@@ -114,9 +114,20 @@ class S3Directory:
                 for entry in page.get("Contents", ())]
 
     def _list_pages(self, path_prefix: str, **options: str) -> list[dict[str, Any]]:
-        with self._translate_errors(path_prefix):
-            return list(self._client.get_paginator("list_objects_v2").paginate(
-                Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
+        from botocore.parsers import ResponseParserError  # The optional dependency `s3`.
+
+        message = f"url={self.url}/{path_prefix}: the reply is not a complete listing"
+        try:
+            with self._translate_errors(path_prefix):
+                pages = list(self._client.get_paginator("list_objects_v2").paginate(
+                    Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
+        except ResponseParserError as error:  # It quotes the body.
+            is_html = "<html" in str(error).lower()
+            raise (UnsupportedRequestError if is_html else OSError)(message) from None
+        # botocore takes any XML document, such as a gateway's XHTML page, for an empty listing.
+        if "IsTruncated" not in pages[-1]:
+            raise UnsupportedRequestError(message)
+        return pages
 
     @contextlib.contextmanager
     def _translate_errors(self, path: str) -> Iterator[None]:

@@ -116,9 +116,11 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   return matches;
 }
 
-// Returns the finished late outputs of `first_urls`, which are all in `parent_url`.
+// Returns the finished late outputs of `first_urls`, which are all in `parent_url`. Without a
+// listing, finds only the first of each that is not in `named_urls`.
 Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url,
-                                                   const std::set<std::string>& first_urls) {
+                                                   const std::set<std::string>& first_urls,
+                                                   const std::set<std::string>& named_urls) {
   const auto is_selected = [&](const std::string& name) {
     const std::string url = storage::join_url(parent_url, name);
     return is_late_output_url(url) && first_urls.contains(std::string(get_first_output_url(url)));
@@ -129,7 +131,8 @@ Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url
   input::ListingBudget budget;
   RS_ASSIGN_OR_RETURN(const auto reader, input::DirectoryReader::create(parent_url, budget));
   const Result<input::Entries> entries = reader->read_entries(
-      parent_url, {prefix, is_selected, /*is_shallow=*/true, /*needs_only_names=*/true});
+      parent_url,
+      {prefix, is_selected, /*is_shallow=*/true, /*needs_only_names=*/true, /*is_optional=*/true});
   std::vector<std::string> candidates;
   if (entries.ok()) {
     for (const input::Entry& entry : *entries) {
@@ -140,7 +143,9 @@ Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url
                                          absl::IsNotFound(entries.status())) {
     // A gateway that serves only objects may refuse a listing with any permanent error.
     for (const std::string& url : first_urls) {
-      candidates.push_back(fmt::format("{}{}1", url, kLateOutputInfix));
+      uint32_t number = 1;
+      while (named_urls.contains(fmt::format("{}{}{}", url, kLateOutputInfix, number))) ++number;
+      candidates.push_back(fmt::format("{}{}{}", url, kLateOutputInfix, number));
     }
   } else {
     return entries.status();
@@ -287,7 +292,8 @@ Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs) {
   const std::set<std::string> named_urls(output_urls.begin(), output_urls.end());
   std::vector<std::string> warnings;
   for (const auto& [parent_url, first_urls] : first_urls_by_parent) {
-    RS_ASSIGN_OR_RETURN(const auto late_urls, find_late_outputs(parent_url, first_urls));
+    RS_ASSIGN_OR_RETURN(const auto late_urls,
+                        find_late_outputs(parent_url, first_urls, named_urls));
     for (const std::string& url : late_urls) {
       if (named_urls.contains(url) ||
           named_urls.contains(storage::normalize_url(url).value_or(url))) {

@@ -104,7 +104,9 @@ class S3Reader final : public DirectoryReader {
   Result<Entries> read_entries(const std::string& directory_url, const EntryQuery& query) override {
     const std::string prefix = directory_url + '/' + query.name_prefix;
     if (query.is_shallow && !is_cached(prefix)) {
-      RS_ASSIGN_OR_RETURN(const auto keys, list_keys({prefix, /*is_recursive=*/false}));
+      RS_ASSIGN_OR_RETURN(const auto keys, list_keys({.url_prefix = prefix,
+                                                      .is_recursive = false,
+                                                      .is_optional = query.is_optional}));
       Entries entries = group_keys(directory_url, keys, query);
       if (query.needs_only_names || entries.size() <= kMaxShallowEntryCount) return entries;
     }

@@ -49,6 +49,7 @@ struct EntryQuery {
   // The caller needs only the subdirectories, and probably a small part of each.
   bool is_shallow = false;
   bool needs_only_names = false;  // With is_shallow: the caller reads none of the subdirectories.
+  bool is_optional = false;       // With is_shallow: see storage::KeyQuery.
 };
 
 // Not thread-safe. All results are in the bytewise order of the files' URLs.

@@ -206,6 +206,10 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
       credentials_->handle_refusal(credentials, error_code)) {
     code = StatusCode::kUnavailable;
   }
+  if (!request.retries_html_page && response.http.is_success() &&
+      absl::StrContains(absl::AsciiStrToLower(response.http.body), "<html")) {
+    code = StatusCode::kInvalidArgument;
+  }
   // MinIO's reply to chunk framing that was corrupted in transit.
   if (error_code == "BadRequest" && request.http.stream_body) code = StatusCode::kUnavailable;
   // The signature also expires if this process is paused before sending it.

@@ -22,6 +22,7 @@ struct S3Request {
   QueryParameters query;
   // The XML root element of a successful reply. Without it, status 200 is an error.
   const char* result_element = nullptr;
+  bool retries_html_page = true;  // A gateway may send one with status 200, briefly or always.
   // Sends the request only just after the store has said that `url` is absent. MinIO ignores
   // If-None-Match for an object that it cannot read, and accepts writes with fewer drives than it
   // needs for reads.

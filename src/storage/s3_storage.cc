@@ -117,7 +117,8 @@ Status S3Storage::visit_keys(const KeyQuery& query, bool is_hedged,
                     .query = {{"encoding-type", "url"},
                               {"list-type", "2"},
                               {"prefix", get_s3_key(query.url_prefix)}},
-                    .result_element = "ListBucketResult"};
+                    .result_element = "ListBucketResult",
+                    .retries_html_page = !query.is_optional};
   if (!query.is_recursive) request.query["delimiter"] = "/";
   if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
   while (true) {

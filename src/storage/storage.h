@@ -33,7 +33,8 @@ struct KeyQuery {
   std::string url_prefix;
   // If false, the keys with a slash after the prefix are reported once, up to and with that slash.
   bool is_recursive = true;
-  uint32_t page_size = 0;  // 0: the store's default.
+  uint32_t page_size = 0;    // 0: the store's default.
+  bool is_optional = false;  // The caller can do without it, so an HTML page is no outage.
 };
 
 class Storage {
