@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, or a home that was absent throughout the earlier run), or with a new host name or `--listen` while that directory is not empty; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it.
+Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, or a home that was absent throughout the earlier run), or with a new host name or `--listen` while that directory is not empty; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -24,7 +24,7 @@ The model tester "mounts" broke the first version in five ways, now fixed: a fil
 
 Four more of its finds are fixed:
 
-- The file's name held the host name, so a new container with a lasting home knew no mount, and two coordinators with one host name waited for each other's mounts. There is now one file for each `--state`, and each line names its owner by host name and `--listen`. Another owner's line applies only while its mount point is an empty directory or does not exist. Nothing else tells a former host name from another host that has the same files without a mount.
+- The file's name held the host name, so a new container with a lasting home knew no mount, and two coordinators with one host name waited for each other's mounts. Each line now names its owner by host name and `--listen`. Another owner's line applies only while its mount point is an empty directory or does not exist. Nothing else tells a former host name from another host that has the same files without a mount.
 - The kernel reports no change when a directory above a mount is renamed. The table is now read again for each submission and input listing. The old path then counts as an absent mount.
 - One night's absent input mount ended the nightly command before it checked the other nights. It now reports that night, checks the others, and exits with 3.
 - From reading only: `stat` does not trigger an automount at the last component, so an expired one could stay absent. A listing or a write now looks up `PATH/.` before it reports an absence. The kernel of the tests has no autofs, so this was not run against an automounter.
@@ -35,11 +35,18 @@ The model tester "copies" found three more:
 - A file that was created beneath an absent home directory counted as an operator's edit, and erased every saved mount. A new file now starts with a random ID, and only a file with the same ID erases entries. An inode number would not do, since editors replace the file. An older copy of the same file still counts as an edit.
 - A healthy path is refused after its bind source changed. The mount table shows the same for a container whose host lost the mount, so the refusal stays. The message now names both source directories, and the manual and the upgrade table state the rule.
 
-The model tester "final" (find 5) deleted the file under a running coordinator, which never saved its mounts again. A thread now reads the file every 2 s and at each submission for a POSIX output, and saves the used mounts again if it is missing or has another ID. That also covers a home directory that returns and hides the file beneath it. The thread reads without the lock, and a submission waits for at most 1 s, because a home directory may hang.
+The model tester "final" (find 5) deleted the file under a running coordinator, which never saved its mounts again. A thread now reads the file every 2 s and at each submission for a POSIX output, and saves the used mounts again if it is missing or has another ID. That also covers a home directory that returns and hides the file beneath it. The thread reads without the lock, and a submission waits for at most 1 s, because a home directory may hang. An editor that writes in place empties the file first, which made the thread save the deleted line again; a file that has been empty for less than 10 s is now ignored.
 
 A mount that covered another whole file system left a mount point with the same root. The table now counts the distinct devices that are stacked at a mount point, and fewer than were known is an absence. The count survives a reboot, unlike a device number, and a file system that was mounted twice counts once.
 
 One CI run found a staging directory beneath a mount that was detached between the check and the `mkdir`. Each `mkdir` is now relative to a descriptor of its parent that was opened before the check. Files are only created in existing directories, so the window remains only for a `--state` that is the mount point itself. The second check reports that write as unknown.
+
+The model tester "core2" (finds 3 to 5) found more:
+
+- The mount of a symbolic link is not that of the resolved path, so it was never saved. A coordinator now also saves the mounts of its start. Such a line applies only to a path below it, while its mount point is empty or missing, so a temporary mount costs nothing later.
+- The file was named by the resolved `--state`, which differs while such a link is absent. There is now one file, and its owners' lines apply as before.
+- A mount that a later mount of an ancestor covered stayed in the table. It is now left out, by the parent IDs.
+- A file server's own disk was unmounted during the reduces, and the job staged its output again beneath it. The commit now applies the input's rule to one accepted range: it waits while that is absent, and its nearest directory is empty and older than it. Before the first accepted range there is no time from that server to compare with, and an old empty directory is also what a new job finds.
 
 Rejected:
 
@@ -62,7 +69,7 @@ If the state survives elsewhere, as on S3, it could hold a second copy of the li
 
 ## Cost
 
-One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and two reads of the file for each new mount point, and one read every 2 s. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
+One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and two reads of the file for each new mount point, one synced write at a start with new mounts, and one read every 2 s. One `stat` for each step of a commit. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
 
 ## Tests
 
@@ -72,6 +79,8 @@ These fail on 7a18c38: `test_coordinator_with_a_new_host_name_knows_its_mounts`,
 
 These fail on ed31027's version of `known_mounts.cc`: `test_standby_that_shares_the_file_of_known_mounts_keeps_a_mount_of_its_start`, `test_mount_stays_known_after_the_file_of_known_mounts_is_replaced` and, for its message, `test_changed_bind_source_is_named_and_accepted_after_its_line_is_deleted`.
 
-In `tests/faults/test_known_mounts.py`, all tests but the ordinary case `test_file_system_that_was_mounted_twice_can_be_mounted_once` fail on e733443.
+In `tests/faults/test_known_mounts.py`, all tests but the ordinary case `test_file_system_that_was_mounted_twice_can_be_mounted_once` and that of the editor fail on e733443. The latter failed on the first version of the thread.
+
+In `tests/faults/test_undetected_mounts.py`, all but the ordinary case `reused` fail on a424ffb.
 
 The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.

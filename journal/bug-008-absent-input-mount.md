@@ -21,6 +21,8 @@ Rejected: taking every absent or empty directory for an outage. Withdrawing a de
 
 The second rule needs a running job. A new or continued command sees a server's bare mount point as an empty directory, as does every other program. If the job had mapped files from there, it names them in `removed_sources`.
 
+The model tester "core2" found two more ways. The command that continued a prepared or failed job listed without that job's files, so it took a file server's unmounted disk for a deletion (find 2). It now makes the same check, for the files that it still selects, and exits with status 3. A standby that restarted without a mount had no line for it (find 4); see the mounts of a start in bug 7. `tests/faults/test_undetected_mounts.py` covers both.
+
 ## Cost
 
 Those of bug 7, and for each listing of the seal or commit one pass over the pinned names. Only a file whose directory has no listed file costs system calls.

@@ -18,6 +18,8 @@ On a [known mount](bug-007-output-beneath-mount-point.md) the command now ends w
 
 The model tester "patterns" (find 8) showed that one withdrawn file then stopped the preparation of all other inputs. The job now stays as it is only while the listing has no more bytes than the job, so the smaller amount of work is lost.
 
+The model tester "core2" (find 2) showed that a preparation still dropped the runs of a file server's unmounted disk below an input URL. It now exits with status 3; see bug 8, and `test_prepared_job_keeps_the_files_of_an_unmounted_server_disk`.
+
 ## Cost
 
 While such a URL stays empty, the other URLs' new files wait until they outweigh its files. If it was an absent mount that is not known, its files are then mapped again. `Provenance` has a new optional field, which is not published.

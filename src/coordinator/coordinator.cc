@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 #include <sys/utsname.h>
-#include <xxhash.h>
 
 #include <chrono>
 #include <cstdlib>
@@ -41,7 +40,8 @@ Status write_address_file(const std::string& path, const std::string& content) {
   return {};
 }
 
-// The state cannot hold this file, since the state's own mount may be absent. Coordinators that
+// The state cannot hold this file, since the state's own mount may be absent. Nor can it name the
+// file, since its path may have a link on that mount. Coordinators that
 // share a home directory may have different mounts.
 void select_known_mounts_file(const CoordinatorOptions& options) {
   if (const char* path = std::getenv(storage::kKnownMountsVariable)) {
@@ -49,10 +49,8 @@ void select_known_mounts_file(const CoordinatorOptions& options) {
   } else if (std::getenv("HOME") != nullptr) {
     utsname host{};
     ::uname(&host);
-    const uint64_t state_hash = XXH3_64bits(options.state_url.data(), options.state_url.size());
-    storage::persist_known_mounts(
-        expand_home_directory(fmt::format("~/.local/state/rangesort/mounts-{:016x}", state_hash)),
-        fmt::format("{} {}", host.nodename, options.listen_address));
+    storage::persist_known_mounts(expand_home_directory("~/.local/state/rangesort/mounts-list"),
+                                  fmt::format("{} {}", host.nodename, options.listen_address));
   } else {
     storage::persist_known_mounts(/*file_path=*/"", /*owner=*/"");
   }

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "coordinator/output_operation.h"
 #include "coordinator/submission.h"
+#include "input/uncovered_directories.h"
 #include "storage/retry_status.h"
 
 namespace rangesort::coordinator {
@@ -26,6 +27,17 @@ proto::ClientRequest make_probe_request(const scheduler::Submission& submission)
   const auto file = std::ranges::find_if(*submission.inputs, &proto::InputFile::size_bytes);
   if (file != submission.inputs->end()) *probe.mutable_input() = *file;
   return request;
+}
+
+// As inspect_submission, but an absent mount is no change of the input that `open_job` has pinned.
+Result<scheduler::Submission> inspect_continuation(const proto::JobRequest& request,
+                                                   const proto::JobRecord& open_job,
+                                                   const std::stop_token& stop_token) {
+  Result<scheduler::Submission> submission = inspect_submission(request, stop_token);
+  if (submission.ok() && submission->inputs.ok() && !submission->published_job) {
+    RS_RETURN_IF_ERROR(input::check_uncovered_directories(open_job, request, *submission->inputs));
+  }
+  return submission;
 }
 
 }  // namespace
@@ -165,9 +177,10 @@ void Leader::start_inspections() {
     ++running_count;
     run_in_background([request_id = request_id, request = *pending.job_request,
                        is_dry_run = pending.is_dry_run,
+                       open_job = scheduler_.copy_pinned_inputs(pending.job_request->output_url()),
                        stop_token = pending.inspection.get_token()]() -> Continuation {
-      auto submission =
-          std::make_shared<Result<scheduler::Submission>>(inspect_submission(request, stop_token));
+      auto submission = std::make_shared<Result<scheduler::Submission>>(
+          inspect_continuation(request, open_job, stop_token));
       Result<std::string> sampled_keys = std::string();
       if (submission->ok() && is_dry_run && !stop_token.stop_requested())
         sampled_keys = sample_dry_run_input(**submission);
@@ -190,6 +203,11 @@ void Leader::finish_inspection(scheduler::RequestId request_id,
   if (submission.ok() && !pending.is_dry_run &&
       !try_record_observation(submission->request.output_url(), observation_index))
     return;
+  // So is one that missed the output's job, because the client could not resolve a symbolic link.
+  if (submission.ok() && submission->request.output_url() != pending.job_request->output_url() &&
+      scheduler_.copy_pinned_inputs(submission->request.output_url()).has_packed_inputs()) {
+    return pending.job_request->set_output_url(submission->request.output_url());
+  }
   pending.job_request.reset();
   const Status& error = submission.ok() ? submission->inputs.status() : submission.status();
   pending.storage_error = get_message(keep_outage(error));

@@ -13,6 +13,7 @@
 #include "coordinator/excluded_outputs.h"
 #include "input/input_listing.h"
 #include "input/size_estimate.h"
+#include "input/uncovered_directories.h"
 #include "output/checksum_staging.h"
 #include "output/manifest.h"
 #include "output/publication.h"
@@ -320,6 +321,11 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
     return delete_unlisted_files(storage, job, *manifest, operation.keeps_unfinished_marker);
   }
   if (*manifest) return confirm_manifest(storage, job, **manifest);
+  if (!job.accepted_files().empty()) {
+    const proto::RangeFile& file = job.accepted_files().begin()->second;
+    const Status status = input::check_uncovered_file(file.url(), file.version());
+    if (!status.ok()) return {.status = status};
+  }
   if (operation.kind == Kind::kPrepare) return prepare_staging(storage, job);
   if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);
   return publish_output(storage, operation, epoch_id, now_unix_ms);

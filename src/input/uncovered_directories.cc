@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/file_version.h"
+#include "input/file_names.h"
 #include "proto/pinned_inputs.h"
 #include "storage/posix_files.h"
 #include "storage/url.h"
@@ -33,30 +34,8 @@ bool is_before_change_time(const timespec& time, const std::string& version) {
   return time.tv_nsec < change_time.tv_nsec;
 }
 
-Status check_file(const proto::InputFile& file) {
-  std::string path = storage::get_parent_url(file.url());
-  struct stat attributes {};
-  while (storage::stat_uncached(path, attributes) != 0) {
-    // The listing reports any other error on its way.
-    if (errno != ENOENT || path == "/") return {};
-    path = storage::get_parent_url(path);
-  }
-  if (!S_ISDIR(attributes.st_mode) || !is_before_change_time(attributes.st_ctim, file.version())) {
-    return {};
-  }
-  const Result<std::vector<std::string>> names = storage::read_directory(path);
-  if (!names.ok() || !names->empty()) return {};
-  return make_path_error(
-      StatusCode::kUnavailable, file.url(),
-      "path={} is absent, and directory={} is empty and older than it, like a mount point without "
-      "its mount; mount it, or if its files were deleted, remove that directory",
-      file.url(), path);
-}
-
-}  // namespace
-
-Status check_uncovered_directories(const proto::JobRecord& job,
-                                   std::span<const proto::InputFile> listed_files) {
+Status check_files(const proto::JobRecord& job, const proto::JobRequest* request,
+                   std::span<const proto::InputFile> listed_files) {
   const proto::PinnedInputs inputs(job);
   if (inputs.get_count() == 0) return {};
   absl::flat_hash_set<std::string_view> listed_directories;
@@ -64,10 +43,44 @@ Status check_uncovered_directories(const proto::JobRecord& job,
     listed_directories.insert(get_directory(file.url()));
   }
   for (const proto::InputFile& file : inputs.get_files()) {
-    if (is_s3_url(file.url()) || listed_directories.contains(get_directory(file.url()))) continue;
-    RS_RETURN_IF_ERROR(check_file(file));
+    if (listed_directories.contains(get_directory(file.url()))) continue;
+    Status status = check_uncovered_file(file.url(), file.version());
+    if (!status.ok() && (request == nullptr || is_selected(*request, file.url()))) return status;
   }
   return {};
+}
+
+}  // namespace
+
+Status check_uncovered_file(const std::string& url, const std::string& version) {
+  if (is_s3_url(url)) return {};
+  std::string path = storage::get_parent_url(url);
+  struct stat attributes {};
+  while (storage::stat_uncached(path, attributes) != 0) {
+    // The listing reports any other error on its way.
+    if (errno != ENOENT || path == "/") return {};
+    path = storage::get_parent_url(path);
+  }
+  if (!S_ISDIR(attributes.st_mode) || !is_before_change_time(attributes.st_ctim, version)) {
+    return {};
+  }
+  const Result<std::vector<std::string>> names = storage::read_directory(path);
+  if (!names.ok() || !names->empty()) return {};
+  return make_path_error(
+      StatusCode::kUnavailable, url,
+      "path={} is absent, and directory={} is empty and older than it, like a mount point without "
+      "its mount; mount it, or if its files were deleted, remove that directory",
+      url, path);
+}
+
+Status check_uncovered_directories(const proto::JobRecord& job,
+                                   std::span<const proto::InputFile> listed_files) {
+  return check_files(job, /*request=*/nullptr, listed_files);
+}
+
+Status check_uncovered_directories(const proto::JobRecord& job, const proto::JobRequest& request,
+                                   std::span<const proto::InputFile> listed_files) {
+  return check_files(job, &request, listed_files);
 }
 
 }  // namespace rangesort::input

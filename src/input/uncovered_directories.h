@@ -3,6 +3,7 @@
 #pragma once
 
 #include <span>
+#include <string>
 
 #include "base/status.h"
 #include "proto/state.pb.h"
@@ -13,5 +14,12 @@ namespace rangesort::input {
 // the nearest remaining directory, but that is empty and older than the file.
 Status check_uncovered_directories(const proto::JobRecord& job,
                                    std::span<const proto::InputFile> listed_files);
+
+// The same for a command that continues `job`, and only for the files that `request` selects.
+Status check_uncovered_directories(const proto::JobRecord& job, const proto::JobRequest& request,
+                                   std::span<const proto::InputFile> listed_files);
+
+// The same for one file, which had `version`.
+Status check_uncovered_file(const std::string& url, const std::string& version);
 
 }  // namespace rangesort::input

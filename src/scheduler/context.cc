@@ -147,6 +147,9 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   if (kind == OutputOperation::Kind::kPrepare && job.has_commit_decided()) {
     *operation.job.mutable_accepted_files() = job.accepted_files();
+  } else if (kind == OutputOperation::Kind::kPrepare && !job.accepted_files().empty()) {
+    // One file shows whether the staging directory is on an absent mount.
+    operation.job.mutable_accepted_files()->insert(*job.accepted_files().begin());
   }
   if (kind == OutputOperation::Kind::kCleanUp && job.state() == proto::FAILED) {
     operation.keeps_unfinished_marker = find_latest_job(job.request().output_url()) == &job;

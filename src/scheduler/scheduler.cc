@@ -227,6 +227,13 @@ std::vector<Effect> Scheduler::take_effects() {
   return implementation_->context.take_effects();
 }
 
+proto::JobRecord Scheduler::copy_pinned_inputs(const std::string& output_url) const {
+  proto::JobRecord copy;
+  const proto::JobRecord* job = implementation_->context.find_latest_job(output_url);
+  if (job != nullptr && !job->released()) *copy.mutable_packed_inputs() = job->packed_inputs();
+  return copy;
+}
+
 Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission) const {
   RS_RETURN_IF_ERROR(submission.inputs.status());
   RS_RETURN_IF_ERROR(submission.output_status);

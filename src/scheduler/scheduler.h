@@ -72,6 +72,9 @@ class Scheduler {
   // Assigns tasks and returns the effects of all events since the last call, in order.
   std::vector<Effect> take_effects();
 
+  // Returns only the packed_inputs of the job that a submission for `output_url` would continue.
+  proto::JobRecord copy_pinned_inputs(const std::string& output_url) const;
+
   // Fills all of a dry run's reply but `sampled_keys` and `probes`.
   Result<proto::DryRunReply> plan_dry_run(const Submission& submission) const;
 

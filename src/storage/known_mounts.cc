@@ -14,6 +14,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -31,11 +32,21 @@ namespace {
 
 // Starts the line that distinguishes an edited file from another file at the same path.
 constexpr std::string_view kFileIdPrefix = "# Keep this line. file_id=";
+// The owner in the line of a mount that a process had at its start.
+constexpr std::string_view kStartOwner = "(at start)";
 constexpr std::chrono::seconds kFileCheckInterval{2};
 constexpr std::chrono::seconds kFileCheckTimeout{1};
+constexpr std::chrono::seconds kMaxEditDuration{10};
 
 std::vector<std::string> read_lines(const std::string& file_path) {
   return split_nonblank_lines(read_text_file(file_path).value_or(""));
+}
+
+// An editor that writes in place empties the file first.
+bool is_being_written(const std::string& file_path) {
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(file_path, error);
+  return !error && std::chrono::abs(std::chrono::file_clock::now() - write_time) < kMaxEditDuration;
 }
 
 // Returns an empty string if there is none.
@@ -87,6 +98,7 @@ class KnownMounts {
     owner_ = std::move(owner);
     update_table().IgnoreError();  // check_mount reports the error.
     load_file();
+    save_start_mounts();
   }
 
   [[noreturn]] void maintain_file(const std::string& file_path) {
@@ -99,7 +111,10 @@ class KnownMounts {
       // Beneath its own absent mount, the file would be lost again.
       if (update_table().ok() &&
           !find_absent_mount(real_path, table_->find_mount_point(real_path))) {
-        if (id_line.empty() || id_line != file_id_line_) load_file();
+        if (id_line.empty() || id_line != file_id_line_) {
+          load_file();
+          save_start_mounts();
+        }
         for (auto& [path, mount] : mounts_) {
           if (mount.origin == Origin::kUnsavedUse) save_mount(path, mount).IgnoreError();
         }
@@ -179,10 +194,12 @@ class KnownMounts {
 
   Status make_absence_error(const std::string& path, const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    const KnownMount& known = mounts_.at(mount_point);
-    std::string remedy =
-        known.is_in_file() ? "delete its line from " + file_path_ : "restart this process";
-    if (known.origin == Origin::kOtherOwner && start_mounts_.contains(mount_point)) {
+    const auto entry = mounts_.find(mount_point);
+    const KnownMount known =
+        entry == mounts_.end() ? KnownMount{Origin::kOtherOwner, "", 1} : entry->second;
+    const bool has_line = known.is_in_file() || saved_start_paths_.contains(mount_point);
+    std::string remedy = has_line ? "delete its line from " + file_path_ : "restart this process";
+    if (has_line && known.origin != Origin::kFile && start_mounts_.contains(mount_point)) {
       remedy += " and restart this process";
     }
     const auto mount = table_->mounts.find(mount_point);
@@ -231,7 +248,10 @@ class KnownMounts {
                                                const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     for (; path.starts_with('/') && path != mount_point; path = path.substr(0, path.rfind('/'))) {
-      if (mounts_.contains(path)) return std::string(path);
+      if (mounts_.contains(path) ||
+          (saved_start_paths_.contains(path) && is_empty_or_absent(std::string(path)))) {
+        return std::string(path);
+      }
     }
     const auto known = mounts_.find(mount_point);
     if (mount_point == "/" || known == mounts_.end()) return std::nullopt;
@@ -244,10 +264,9 @@ class KnownMounts {
     return std::nullopt;
   }
 
-  // Returns the lines of the file. The file's own mount may be absent, so a file that is unreadable
+  // The file's own mount may be absent, so a file that is unreadable
   // or has another ID is not an operator's edit: the entries of the former file become unsaved.
-  std::vector<std::string> read_file_lines() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    std::vector<std::string> lines = read_lines(file_path_);
+  void update_file_id(const std::vector<std::string>& lines) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const std::string id_line = find_id_line(lines);
     if (id_line.empty() || id_line != file_id_line_) {
       for (auto& [path, mount] : mounts_) {
@@ -255,12 +274,13 @@ class KnownMounts {
       }
       file_id_line_ = id_line;
     }
-    return lines;
   }
 
   void load_file() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (file_path_.empty()) return;
-    const std::vector<std::string> lines = read_file_lines();
+    const std::vector<std::string> lines = read_lines(file_path_);
+    if (lines.empty() && is_being_written(file_path_)) return;
+    update_file_id(lines);
     // A mount that this process had at its start does not depend on another owner's line.
     for (const auto& [path, start_mount] : start_mounts_) {
       const auto known = mounts_.find(path);
@@ -269,6 +289,7 @@ class KnownMounts {
       }
     }
     std::erase_if(mounts_, [](const auto& entry) { return entry.second.is_in_file(); });
+    saved_start_paths_.clear();
     for (const std::string& line : lines) {
       std::vector<std::string> fields = absl::StrSplit(line, '\t');
       fields.resize(4);
@@ -283,6 +304,10 @@ class KnownMounts {
 
   void add_saved_mount(const std::string& path, const std::string& root, const std::string& owner,
                        uint32_t layer_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (owner == kStartOwner) {
+      saved_start_paths_.insert(path);
+      return;
+    }
     if (owner.empty() || owner_.empty() || owner == owner_) {
       mounts_[path] = {Origin::kFile, root, layer_count};
       return;
@@ -308,12 +333,25 @@ class KnownMounts {
     RS_RETURN_IF_ERROR(append_line(
         file_path_, fmt::format("\n{}\t{}\t{}\t{}\n", absl::Utf8SafeCEscape(mount_point),
                                 mount.root, owner_, mount.layer_count)));
-    read_file_lines();  // The append may have created a file with a new ID.
+    update_file_id(read_lines(file_path_));  // The append may have created a file with a new ID.
     mount.origin = Origin::kFile;
     return {};
   }
 
+  // A process without a writable file is warned at its first use of a mount.
+  void save_start_mounts() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    std::string lines;
+    for (const auto& [path, mount] : start_mounts_) {
+      if (path == "/" || saved_start_paths_.contains(path)) continue;
+      lines += fmt::format("\n{}\t\t{}", absl::Utf8SafeCEscape(path), kStartOwner);
+    }
+    if (!file_path_.empty() && !lines.empty() && append_line(file_path_, lines + "\n").ok()) {
+      load_file();
+    }
+  }
+
   Mutex mutex_;
+  std::set<std::string, std::less<>> saved_start_paths_ ABSL_GUARDED_BY(mutex_);
   std::string file_path_ ABSL_GUARDED_BY(mutex_);
   std::string file_id_line_ ABSL_GUARDED_BY(mutex_);
   std::string owner_ ABSL_GUARDED_BY(mutex_);

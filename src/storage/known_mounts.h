@@ -17,6 +17,8 @@ inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
 // that they outlive this process. Deleting its lines forgets a mount. A line of another `owner` is
 // from a process with other mounts, or from this one under a former host name, so it applies only
 // while its mount point is an empty directory or does not exist. An empty owner is every process.
+// The mounts of the start are saved too, with the rule of another owner: a standby has used none,
+// and the mount of a symbolic link is not that of the resolved path.
 // A missing file, or another file at that path, forgets nothing: a background thread
 // saves the mounts there again. Call it at most once.
 void persist_known_mounts(std::string file_path, std::string owner);

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "storage/url.h"
 
 namespace rangesort::storage {
 namespace {
@@ -43,6 +44,24 @@ uint32_t count_layers(const std::map<std::string, std::vector<std::string>>& fie
   return devices.size();
 }
 
+// Whether a later mount of an ancestor directory covers the mount with `id`, or one that it is
+// on. `attachments` has the parent ID and the mount point of every mount.
+bool is_hidden(const std::map<std::string, std::vector<std::string>>& fields_by_id,
+               const std::set<std::pair<std::string, std::string>>& attachments,
+               const std::string& id) {
+  std::set<std::string> visited_ids;
+  for (auto mount = fields_by_id.find(id);
+       mount != fields_by_id.end() && visited_ids.insert(mount->first).second;
+       mount = fields_by_id.find(mount->second[kParentIdIndex])) {
+    // A mount over "/" does not change the root of a process.
+    for (std::string path = get_parent_url(mount->second[kMountPointIndex]); path.size() > 1;
+         path = get_parent_url(path)) {
+      if (attachments.contains({mount->second[kParentIdIndex], path})) return true;
+    }
+  }
+  return false;
+}
+
 // See proc_pid_mountinfo(5). Paths have octal escapes.
 MountTable parse_table(FILE* file) {
   std::string text;
@@ -51,22 +70,28 @@ MountTable parse_table(FILE* file) {
   while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
     text.append(buffer.data(), size);
   }
-  MountTable table;
   std::map<std::string, std::vector<std::string>> fields_by_id;
-  std::map<std::string, std::string> ids;  // By mount point.
+  std::set<std::pair<std::string, std::string>> attachments;
+  std::vector<std::pair<std::string, std::string>> ids_and_types;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    std::vector<std::string> fields = absl::StrSplit(line, ' ');
     const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
     std::string mount_point;
     if (type_index > kMountPointIndex && type_index < fields.size() &&
-        fields[type_index] != "autofs" && absl::CUnescape(fields[kMountPointIndex], &mount_point)) {
-      table.mounts[mount_point] = {fields[type_index], fields[kRootIndex]};
+        absl::CUnescape(fields[kMountPointIndex], &mount_point) && mount_point.starts_with('/')) {
+      fields[kMountPointIndex] = mount_point;
+      attachments.emplace(fields[kParentIdIndex], mount_point);
+      if (fields[type_index] == "autofs") continue;
+      ids_and_types.emplace_back(fields[0], fields[type_index]);
       fields_by_id[fields[0]] = fields;
-      ids[mount_point] = fields[0];
     }
   }
-  for (const auto& [mount_point, id] : ids) {
-    table.mounts[mount_point].layer_count = count_layers(fields_by_id, fields_by_id[id]);
+  MountTable table;
+  for (const auto& [id, type] : ids_and_types) {
+    if (is_hidden(fields_by_id, attachments, id)) continue;
+    const std::vector<std::string>& fields = fields_by_id.at(id);
+    table.mounts[fields[kMountPointIndex]] = {type, fields[kRootIndex],
+                                              count_layers(fields_by_id, fields)};
   }
   return table;
 }

@@ -24,7 +24,7 @@ struct MountTable {
   // Returns the innermost mount point that is the normalized `path` or an ancestor of it.
   std::string find_mount_point(std::string_view path) const;
 
-  // By mount point, the topmost mount. Automount triggers are left out.
+  // By mount point, the topmost mount. Automount triggers and covered mounts are left out.
   std::map<std::string, Mount, std::less<>> mounts;
 };
 

@@ -40,6 +40,22 @@ def test_used_mount_is_saved_again_after_the_file_of_known_mounts_is_lost(cluste
     assert list(mount_point.iterdir()) == []
 
 
+def test_line_can_be_deleted_by_an_editor_that_empties_the_file_first(cluster):
+    host, mount_point, job = run_job_on_mount(cluster)
+    cluster.workers[0].kill()
+    host.run_command("umount", "--lazy", mount_point)
+    cluster.workers[0].start()
+    job = job.replace(output="mount/second")
+    [file_path] = (cluster.directory / ".local").rglob("mounts-*")
+    lines = file_path.read_text().splitlines(keepends=True)
+    file_path.write_text("")
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
+    client.wait_for_log("is no longer mounted")
+    client.kill()
+    file_path.write_text("".join(line for line in lines if not line.startswith(f"{mount_point}\t")))
+    cluster.run_job(job)
+
+
 def test_file_system_that_was_mounted_twice_can_be_mounted_once(cluster):
     host, mount_point, job = run_job_on_mount(cluster)
     host.run_command("mount", "--bind", mount_point, mount_point)

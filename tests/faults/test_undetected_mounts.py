@@ -1,0 +1,121 @@
+"""Absent storage that a coordinator has not used yet, or that stays in its mount table."""
+
+import pytest
+
+from support.checker import check_output, read_manifest
+from support.gated_job import GatedJob
+from support.namespace import Namespace
+from support.records import create_job, make_records, write_records
+from support.storage import PosixStorage
+
+
+@pytest.fixture
+def host(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = namespace.prefix
+    return namespace
+
+
+def bind_volume(cluster, host, relative_path, name="volume"):
+    volume, path = PosixStorage(cluster.directory / name), cluster.storage.root / relative_path
+    path.mkdir(parents=True, exist_ok=True)
+    host.run_command("mount", "--bind", volume.root, path)
+    return volume
+
+
+def replace_link(path, target_path):
+    """A link stands for a mount on a file server, which changes no mount table of the cluster."""
+    path.unlink(missing_ok=True)
+    path.symlink_to(target_path)
+
+
+def check_submit_waits(cluster, job, message, *options):
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options(),
+                                   *options)
+    client.wait_for_log(f"{message}|succeeded|prepared")
+    client.kill()
+    assert message in client.read_log()
+
+
+@pytest.mark.parametrize("options", [(), ("--prepare",)], ids=["sort", "prepare"])
+def test_prepared_job_keeps_the_files_of_an_unmounted_server_disk(cluster, storage, options):
+    bare_path, link_path = cluster.directory / "bare", storage.root / "input/depot"
+    bare_path.mkdir()
+    job = create_job(storage, make_records(1000))
+    volume = PosixStorage(cluster.directory / "volume")
+    cluster.start(1)
+    write_records(volume, "night", make_records(500, seed=3), file_count=1)
+    replace_link(link_path, volume.root)
+    cluster.run_client("submit", "--prepare", *job.get_options())
+    replace_link(link_path, bare_path)
+    check_submit_waits(cluster, job, "like a mount point without its mount", *options)
+    if options:  # The operator leaves the depot out.
+        cluster.run_client("submit", *job.get_options(), "--exclude", "depot")
+        check_output(job)
+    else:
+        replace_link(link_path, volume.root)
+        assert cluster.run_job(job)["maps"]["reruns"] == 0
+        assert read_manifest(job)["record_count"] == 1500
+
+
+def test_state_behind_a_link_on_an_absent_mount_is_not_created_again(cluster, storage, host):
+    volume = bind_volume(cluster, host, "mount")
+    (volume.root / "release").mkdir()
+    (volume.root / "current").symlink_to("release")
+    cluster.state_url = storage.root / "mount/current/state"
+    cluster.reserve_standby_address()
+    coordinator = cluster.start_coordinator()
+    coordinator.wait_for_log("became leader")
+    coordinator.kill()
+    host.run_command("umount", storage.root / "mount")
+    cluster.start_coordinator().wait_for_log("became leader|no longer mounted")
+    assert list((storage.root / "mount").iterdir()) == []
+
+
+@pytest.mark.parametrize("is_reused", [False, True], ids=["empty", "reused"])
+def test_restart_knows_a_mount_that_it_had_at_its_start_and_never_used(
+        cluster, storage, host, is_reused):
+    bind_volume(cluster, host, "mount")
+    job = create_job(storage, make_records(1000), output="mount/night")
+    coordinator = cluster.start_coordinator()
+    coordinator.kill()
+    host.run_command("umount", storage.root / "mount")
+    if is_reused:
+        storage.write_file("mount/other", b"")
+    coordinator.start()
+    cluster.start(1)
+    if is_reused:
+        cluster.run_job(job)
+    else:
+        check_submit_waits(cluster, job, "is no longer mounted")
+        assert list((storage.root / "mount").iterdir()) == []
+
+
+@pytest.mark.parametrize("fault", ["covered", "server_disk"])
+def test_output_is_not_staged_again_while_its_disk_is_hidden(cluster, storage, host, fault):
+    path, bare_path = storage.root / "data/sorted", cluster.directory / "bare"
+    bare_path.mkdir()
+    job = create_job(storage, make_records(24_000), "--ranges", 24, output="data/sorted/night")
+    if fault == "covered":
+        volume = bind_volume(cluster, host, "data/sorted")
+    else:
+        volume = PosixStorage(cluster.directory / "volume")
+        path.parent.mkdir()
+        path.mkdir()
+    gated = GatedJob(cluster, job=job)
+    gated.add_workers(1)
+    gated.run_to_gate()
+    if fault == "covered":
+        bare_path = bind_volume(cluster, host, "data", name="parent").root
+    else:
+        path.rename(volume.root / "sorted")
+        replace_link(path, bare_path)
+    gated.gate.open()
+    status = cluster.wait_for_status(gated.job_id, lambda status: status["state"] != "running"
+                                     or "mount" in (status["blocked_reason"] or ""))
+    assert status["state"] == "running" and list(bare_path.iterdir()) == []
+    if fault == "covered":
+        host.run_command("umount", "--lazy", path.parent)
+    else:
+        replace_link(path, volume.root / "sorted")
+    assert cluster.wait_for_job(gated.job_id)["state"] == "succeeded"
