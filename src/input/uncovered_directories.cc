@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <cerrno>
+#include <optional>
 #include <string_view>
 
 #include "base/file_version.h"
@@ -42,10 +43,12 @@ Status check_files(const proto::JobRecord& job, const proto::JobRequest* request
   for (const proto::InputFile& file : listed_files) {
     listed_directories.insert(get_directory(file.url()));
   }
+  std::optional<InputMatcher> matcher;
+  if (request != nullptr) matcher.emplace(*request);
   for (const proto::InputFile& file : inputs.get_files()) {
     if (listed_directories.contains(get_directory(file.url()))) continue;
     Status status = check_uncovered_file(file.url(), file.version());
-    if (!status.ok() && (request == nullptr || is_selected(*request, file.url()))) return status;
+    if (!status.ok() && (!matcher || matcher->is_selected(file.url()))) return status;
   }
   return {};
 }
