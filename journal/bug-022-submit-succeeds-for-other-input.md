@@ -27,6 +27,10 @@ The tag is logged with the request. At first the replay computed it, so it chang
 release 1.2 was opened, and a waiting command failed (model tester "identity", find 8). Only that
 tester's script covers this, since it needs both releases.
 
+A discarded plan is logged as a change of the request, and at first that reset the tag, so the waiting
+command failed (model tester "core2", find 11). `DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan`
+failed on the tag before that was fixed.
+
 ## Cost
 
 An optional field in the state and in the protocol.

@@ -1,8 +1,6 @@
 # Bug 82: lost runs of a stopped job count as used scratch
 
-State: open
-
-Known issue: After the workers of a failed or prepared job are replaced, its lost runs still count as used scratch, so the next job can fail with `scratch_exhausted` on empty disks. `cancel` the stopped job, and repeat the command.
+State: fixed
 
 Found by the model testers "history" (find H1), "coordinator" (find 5) and "datapath" (find 7), on 2b3457f.
 
@@ -16,8 +14,12 @@ A job of 64 MB failed while `workers` showed 100 MB free. No message named the s
 
 ## Fix
 
-Not attempted yet.
+Other jobs hold at most the used scratch that workers report, less this job's own runs. Free space is never subtracted. If this job's runs are the lost ones, the estimate is too high, and a real shortage is found by the maps instead.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_lost_runs_of_a_stopped_job_take_no_scratch`. It covers a prepared job, not a failed or suspended one.
+`test_lost_runs_of_a_stopped_job_take_no_scratch` reported a shortage before the fix. The second test in `tests/faults/test_retained_runs.py` shows that runs which exist still count. All three original scripts pass.

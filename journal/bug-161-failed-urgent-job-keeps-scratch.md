@@ -1,8 +1,8 @@
 # Bug 161: a failed urgent job fails the job that it suspended
 
-State: open
+State: partly fixed
 
-Known issue: A failed `--priority` job keeps its runs, so the job that it suspended can fail with `scratch_exhausted`. `cancel` the urgent job, and repeat the other command.
+Known issue: A failed `--priority` job keeps its runs, so the job that it suspended can fail with `scratch_exhausted`. `cancel` the job that the error names, and repeat the other command.
 
 Found by the model tester "core" (find 6), on 2b3457f.
 
@@ -16,8 +16,10 @@ Nothing gives up a failed job's runs for a job that needs their space. `sum_scra
 
 ## Fix
 
-Not attempted yet.
+The `blocked_reason` and the error name the stopped job with the most runs. Cancelling it within the 30 s of the shortage lets the job continue.
+
+Not attempted: deleting a failed job's runs automatically. `--retain-failed` promises to keep them, and for compressed input it is unknown whether the other job would then fit.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_runs_of_a_failed_urgent_job_do_not_fail_the_job_that_it_suspended`. Its urgent job fails on `--expect-records`. It stops at the reported shortage, 30 s before the failure.
+`test_shortage_names_the_job_that_keeps_runs_and_ends_with_its_cancellation`, whose message lacked the job before. The expected failure `test_runs_of_a_failed_urgent_job_do_not_fail_the_job_that_it_suspended` in `tests/known_bugs/test_known_scratch.py` remains.

@@ -199,6 +199,8 @@ TEST(ShortageTest, DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan) {
   EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("at least memory="));
   scenario.run_for(1100ms);
   EXPECT_EQ(scenario.count_events("plan_discarded"), 1);
+  // A waiting command would take another tag for another command's request.
+  EXPECT_EQ(scenario.get_status().request_tag(), 1);
 }
 
 }  // namespace

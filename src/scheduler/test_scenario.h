@@ -147,6 +147,7 @@ class Scenario {
   static proto::JobRecord create_job(uint32_t run_count, uint32_t range_count) {
     proto::JobRecord job;
     job.set_job_id("job");
+    job.set_request_tag(1);
     job.set_state(proto::RUNNING);
     job.mutable_request()->set_key("0:10");
     job.mutable_request()->set_record_size(kRecordSize);

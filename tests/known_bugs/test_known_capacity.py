@@ -54,15 +54,6 @@ def damage_run(worker):
     path.write_bytes(content)
 
 
-@mark_known_bug(82)
-def test_lost_runs_of_a_stopped_job_take_no_scratch(cluster):
-    [old_worker] = cluster.start(1, "--scratch-limit", "30MB")
-    prepare_job(cluster, create_random_job(cluster, 200_000, directory="old", output="old-output"))
-    old_worker.destroy()
-    cluster.start(1, "--scratch-limit", "30MB")
-    check_success_without_shortage(cluster, create_random_job(cluster, 200_000, seed=2))
-
-
 @mark_known_bug(90)
 def test_job_survives_one_failed_scratch_directory_of_four(cluster):
     records = make_random_records(400_000)

@@ -1,6 +1,24 @@
 #include "scheduler/jobs/execution_context.h"
 
+#include "proto/job_error.h"
+
 namespace rangesort::scheduler {
+namespace {
+
+// Names the other job with the most runs, if there is one.
+std::string describe_retained_runs(const proto::PersistentState& state,
+                                   const proto::JobRecord& job) {
+  std::pair<uint64_t, std::string_view> largest;
+  for (const proto::JobRecord& other : state.jobs()) {
+    if (&other == &job || other.released()) continue;
+    largest = std::max(largest, {other.shuffle_bytes(), other.job_id()});
+  }
+  if (largest.first == 0) return {};
+  return fmt::format("; job_id={} keeps runs of up to size_bytes={} until it ends or is cancelled",
+                     largest.second, largest.first);
+}
+
+}  // namespace
 
 ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
                                    proto::JobDetails& details)
@@ -13,6 +31,9 @@ ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const pro
       budget(context, job) {}
 
 void ExecutionContext::report_shortage(proto::JobError cause, ShortageTimer& timer) {
+  if (proto::has_code(cause, proto::ErrorCode::kScratchExhausted)) {
+    cause.mutable_message()->append(describe_retained_runs(context.get_state(), job));
+  }
   const size_t expected_count = job.request().expected_worker_count();
   if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
       timer.update_elapsed_time(cluster.workers, context.get_now()) >= kPolicy.shortage_timeout) {

@@ -32,19 +32,24 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
 uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job) {
   const proto::Plan& plan = job.plan();
-  uint64_t sum = 0;
+  uint64_t used_bytes = 0;
   std::map<std::string_view, uint64_t> free_bytes_by_scratch;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!is_usable_worker(cluster, worker) || !has_memory_for_plan(worker, plan)) continue;
-    sum += worker.heartbeat.scratch_used_bytes();
+    used_bytes += worker.heartbeat.scratch_used_bytes();
     const std::string& shared_id = worker.hello.shared_scratch_id();
     uint64_t& free_bytes = free_bytes_by_scratch[shared_id.empty() ? worker.get_id() : shared_id];
     free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
   }
-  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sum += free_bytes;
+  uint64_t other_bytes = 0;
   for (const proto::JobRecord& other : context.get_state().jobs()) {
-    if (&other != &job && !other.released()) sum -= std::min(sum, other.shuffle_bytes());
+    if (&other != &job && !other.released()) other_bytes += other.shuffle_bytes();
   }
+  // The log also counts lost runs, so other jobs hold at most the used space that is not this
+  // job's.
+  uint64_t sum = std::max(used_bytes - std::min(used_bytes, other_bytes),
+                          std::min(used_bytes, job.shuffle_bytes()));
+  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sum += free_bytes;
   return sum;
 }
 
@@ -130,6 +135,7 @@ void PlanStage::check_worker_memory() {
   proto::LogRecord record;
   *record.mutable_request_change()->mutable_request() = job.request();
   record.mutable_request_change()->set_deadline_unix_ms(job.deadline_unix_ms());
+  record.mutable_request_change()->set_request_tag(job.request_tag());
   record.mutable_request_change()->set_discards_plan(true);
   job_.context.update_job(job, std::move(record));
   job_.needs_restart = true;
