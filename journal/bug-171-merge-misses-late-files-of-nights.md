@@ -29,6 +29,8 @@ The model tester "final" found two more faults:
 
 The model tester "clients2" (find 6) showed the other side of find 3, a regression: new records under the name of a skipped copy were not reported. The comparison by content covers it.
 
+The model tester "operator2" (find 16) showed that a merge reported a late file which its night had since excluded. An origin now also has the lasting patterns of its night's last output (`test_merge_applies_the_patterns_of_the_last_output_of_a_night`).
+
 ## Cost
 
 That of bug 18. The commit of a merge reads the skipped copies of a night's own files that are still in its input. Two false warnings are the price of losing none: a merge of one night warns of the next night's files in a reused directory, and a copy that 1.2 skipped is late if its holder is outside the merge, because 1.2 recorded only its URL.

@@ -47,6 +47,7 @@ class LateFile:
     size_bytes: int = 0  # As stored.
     version: str = ""  # Empty if unknown.
     output_url: str = ""  # The earlier output that lacked it, if known.
+    is_copy: bool = False  # It equals a source, so the output lacks no record of it.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -111,7 +112,8 @@ def read_manifest(directory: Directory) -> Manifest:
                                    for entry in document.get("omitted_files", ())),
             late_file_details=tuple(
                 LateFile(decode_url(entry["url"]), entry["size_bytes"],
-                         decode_url(entry["version"]), decode_url(entry["output"]))
+                         decode_url(entry["version"]), decode_url(entry["output"]),
+                         entry.get("is_copy", False))
                 for entry in document.get("late_file_details", ())))
         if manifest.compression != COMPRESSIONS.get(document["format_version"]):
             raise ValueError(f"compression={manifest.compression} contradicts format_version")
@@ -135,12 +137,19 @@ def locate_block_checksums(manifest: Manifest) -> list[tuple[int, int]]:
     return locations
 
 
+def list_late_files(manifest: Manifest) -> list[LateFile]:
+    """Returns late_file_details without the copies, and an entry with only the URL for each one of
+    late_files that has no details."""
+    urls = {file.url for file in manifest.late_file_details}
+    return [*(file for file in manifest.late_file_details if not file.is_copy),
+            *(LateFile(url) for url in manifest.late_files if url not in urls)]
+
+
 def get_manifest_warnings(output_url: str, manifest: Manifest) -> list[str]:
     messages = []
-    if manifest.late_files:
-        messages.append(f"lacks the records of late_files: file_count={len(manifest.late_files)} "
-                        f"arrived after the job listed its input, first "
-                        f"file={manifest.late_files[0]}")
+    if late_urls := [file.url for file in list_late_files(manifest)]:
+        messages.append(f"lacks the records of late_files: file_count={len(set(late_urls))} "
+                        f"arrived after the job listed its input, first file={late_urls[0]}")
     if manifest.omitted_files:
         messages.append(f"lacks the records of omitted_files: "
                         f"file_count={len(manifest.omitted_files)} were malformed or unreadable, "

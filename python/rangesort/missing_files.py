@@ -5,7 +5,7 @@ import posixpath
 import re
 from collections.abc import Sequence
 
-from rangesort.manifest import LateFile, Manifest
+from rangesort.manifest import Manifest, list_late_files
 from rangesort.output_urls import get_first_output_url, is_late_output_url
 from rangesort.sources import Exclusion, OutputSources
 
@@ -51,7 +51,7 @@ class _Holder:
         is_later = self._is_later_job(output, manifest)
         # Without an output_url, a late file may belong to any earlier output.
         late_files = tuple(
-            file for file in _list_late_files(manifest)
+            file for file in list_late_files(manifest)
             if (file.url, file.size_bytes, file.version) not in self._held_files
             and not self._holds_file(file.url, output, [output.output_url, *(
                 [file.output_url] if file.output_url else output.earlier_urls)], is_later))
@@ -100,13 +100,6 @@ def _has_owner_date(url: str, owner_url: str) -> bool:
     above both may hold several nights, whatever its name."""
     offset = posixpath.commonprefix([url, owner_url]).rfind("/") + 1
     return any(date in url[offset:] for date in DATE.findall(owner_url, offset)[-1:])
-
-
-def _list_late_files(manifest: Manifest) -> list[LateFile]:
-    """Returns late_file_details, and an entry with only the URL for each other late file."""
-    urls = {file.url for file in manifest.late_file_details}
-    return [*manifest.late_file_details,
-            *(LateFile(url) for url in manifest.late_files if url not in urls)]
 
 
 def _list_excluded_urls(other: OutputSources, exclusion: Exclusion) -> list[str]:

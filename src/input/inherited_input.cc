@@ -52,6 +52,25 @@ void inherit_origins(std::span<const ListedOutput> outputs,
         origins[url]->set_is_reused(true);
     }
   }
+  // A night's last output has the patterns that apply to its late files.
+  absl::flat_hash_map<std::string_view, size_t> last_indexes;  // By origin.
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    for (const std::string& url : outputs[index].manifest.input_urls) {
+      if (!origins.contains(url) || origins[url]->is_reused()) continue;
+      size_t& last_index = last_indexes.try_emplace(url, index).first->second;
+      // The numbers of late outputs have no leading zeros.
+      const std::string& last_url = outputs[last_index].url;
+      if (std::pair(outputs[index].url.size(), outputs[index].url) >
+          std::pair(last_url.size(), last_url))
+        last_index = index;
+    }
+  }
+  for (const auto& [url, index] : last_indexes) {
+    for (const std::string& pattern : sources[index].lasting_patterns) {
+      if (std::ranges::count(origins[url]->exclude_patterns(), pattern) == 0)
+        origins[url]->add_exclude_patterns(pattern);
+    }
+  }
 }
 
 Result<InheritedLateFiles> find_inherited_late_files(

@@ -1,5 +1,6 @@
 #include "input/input_listing.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -276,6 +277,34 @@ std::vector<proto::LateFile> describe_late_files(std::span<const std::string> la
   return late_files;
 }
 
+// Marks the late files that `job` would have skipped. No late output will ever hold them.
+Status mark_late_copies(const proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
+                        std::span<proto::LateFile> late_files) {
+  if (late_files.empty() ||
+      job.request().input_options().duplicate_files() != proto::DUPLICATES_SKIP)
+    return {};
+  absl::flat_hash_map<std::string_view, proto::LateFile*> late_files_by_url;
+  for (proto::LateFile& file : late_files) late_files_by_url[file.url()] = &file;
+  std::vector<proto::InputFile> files;
+  std::ranges::copy_if(listed_files, std::back_inserter(files),
+                       [&](const auto& file) { return late_files_by_url.contains(file.url()); });
+  if (files.empty()) return {};
+  const auto& inherited_sources = job.provenance().inherited_sources();
+  output::OutputSources sources{.files = {inherited_sources.begin(), inherited_sources.end()}};
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (file.has_digest()) sources.files.push_back(proto::make_source_file(file));
+  }
+  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                      match_files(proto::PinnedInputs(files), {&sources, 1},
+                                  job.request().record_size(), ReadDepth::kCopies, {}));
+  for (size_t index = 0; index < files.size(); ++index) {
+    late_files_by_url.at(files[index].url())
+        ->set_is_copy(matches[index].relation == sort::Relation::kEqual);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<InputListing> inspect_inputs(const proto::JobRequest& request,
@@ -351,6 +380,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
       find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));
   for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
   changes.late_files = describe_late_files(changes.late_urls, files, late.files);
+  RS_RETURN_IF_ERROR(mark_late_copies(job, files, changes.late_files));
   std::ranges::move(selection.unfinished_output_urls, std::back_inserter(changes.late_urls));
   changes.warning = std::move(late.warning);
   if (selection.sorted_urls.empty()) return changes;

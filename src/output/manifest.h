@@ -59,6 +59,7 @@ struct LateFile {
   uint64_t size_bytes = 0;
   std::string version;
   std::string output_url;
+  bool is_copy = false;
 
   bool operator==(const LateFile&) const = default;
 };

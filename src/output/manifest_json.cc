@@ -63,12 +63,13 @@ OutputJson encode_late_file(const LateFile& file) {
   return {{"url", encode_bytes(file.url)},
           {"size_bytes", file.size_bytes},
           {"version", encode_bytes(file.version)},
-          {"output", encode_bytes(file.output_url)}};
+          {"output", encode_bytes(file.output_url)},
+          {"is_copy", file.is_copy}};
 }
 
 LateFile decode_late_file(const JsonField& file) {
   return {file["url"].get_bytes(), file["size_bytes"].get_unsigned(), file["version"].get_bytes(),
-          file["output"].get_bytes()};
+          file["output"].get_bytes(), file.get_optional("is_copy").get_boolean()};
 }
 
 void decode_scalars(const JsonField& root, Manifest& manifest) {

@@ -1,15 +1,19 @@
 #include "output/manifest.h"
+#include "output/missing_files.h"
 
 namespace rangesort::output {
 
 std::vector<std::string> get_manifest_warnings(const std::string& output_url,
                                                const Manifest& manifest) {
   std::vector<std::string> warnings;
-  if (!manifest.late_files.empty()) {
+  absl::flat_hash_set<std::string> late_urls;
+  const std::vector<LateFile> late_files = list_late_files(manifest);
+  for (const LateFile& file : late_files) late_urls.insert(file.url);
+  if (!late_files.empty()) {
     warnings.push_back(fmt::format(
         "output={} lacks the records of late_files: file_count={} arrived after the job listed its "
         "input, first file={}",
-        output_url, manifest.late_files.size(), manifest.late_files.front()));
+        output_url, late_urls.size(), late_files.front().url));
   }
   if (!manifest.omitted_files.empty()) {
     warnings.push_back(

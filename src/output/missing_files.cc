@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <regex>
 #include <set>
 
@@ -133,6 +134,7 @@ OwnedUrlSet list_missing_urls(std::span<const Manifest> manifests) {
 
 std::vector<LateFile> list_late_files(const Manifest& manifest) {
   std::vector<LateFile> files = manifest.late_file_details;
+  std::erase_if(files, std::mem_fn(&LateFile::is_copy));
   UrlSet urls;
   for (const LateFile& file : manifest.late_file_details) urls.insert(file.url);
   for (const std::string& url : manifest.late_files) {

@@ -23,7 +23,8 @@ using FileVersions = absl::flat_hash_set<std::tuple<std::string_view, uint64_t, 
 // Only sources with these URLs matter to remove_held_files.
 std::set<std::string, std::less<>> list_missing_urls(std::span<const Manifest> manifests);
 
-// Returns late_file_details, and an entry with only the URL for each other one of late_files.
+// Returns late_file_details without the copies, and an entry with only the URL for each one of
+// late_files that has no details.
 std::vector<LateFile> list_late_files(const Manifest& manifest);
 
 // Removes from each of `manifests` the late and omitted files that another of the outputs holds, or

@@ -79,7 +79,7 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   manifest.late_files = {lists.late_files().begin(), lists.late_files().end()};
   for (const proto::LateFile& file : lists.late_file_details()) {
     manifest.late_file_details.push_back(
-        {file.url(), file.size_bytes(), file.version(), file.output_url()});
+        {file.url(), file.size_bytes(), file.version(), file.output_url(), file.is_copy()});
   }
   manifest.changed_files = {lists.changed_files().begin(), lists.changed_files().end()};
   for (const proto::BadFile& file : lists.omitted_files()) {

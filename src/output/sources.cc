@@ -68,6 +68,11 @@ class SourceReader {
     RS_RETURN_IF_ERROR(count_entry(output_url));
     add_origins(output_url, manifest, list, files);
     if (generation == 0) sources_.exclusions = list_exclusions(manifest, list);
+    for (const std::string& pattern : list.options.exclude_patterns()) {
+      if (list.marks_transient_patterns &&
+          std::ranges::count(list.options.transient_exclude_patterns(), pattern) == 0)
+        sources_.lasting_patterns.push_back(pattern);
+    }
     sources_.group_starts.push_back(sources_.files.size());
     sources_.has_earlier_output |=
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());

@@ -25,6 +25,7 @@ struct OutputSources {
   std::vector<proto::SkippedCopy> skipped_copies;  // Likewise.
   std::set<std::string> earlier_urls;              // The outputs in its own input.
   std::vector<proto::Exclusion> exclusions;        // Its --exclude-sorted.
+  std::vector<std::string> lasting_patterns;       // Its --exclude, without the transient patterns.
   bool has_earlier_output = false;
   // Indexes in `files` at which the sources of another job start. Release 1.0 did not compare them.
   std::vector<size_t> group_starts;

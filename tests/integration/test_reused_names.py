@@ -214,3 +214,16 @@ def test_merge_without_a_late_output_of_an_archived_night_reports_its_files(tree
     run_job(tree, ["sorted/01-late-1"], "rest")
     for index, inputs in enumerate([["sorted/*"], ["sorted/01", "rest"], ["month", "rest"]]):
         assert run_job(tree, inputs, f"complete-{index}")["late_files"] == []
+
+
+def test_merge_applies_the_patterns_of_the_last_output_of_a_night(tree):
+    tree.write_files("scans/a.dat")
+    run_job(tree, ["scans"], "sorted/01")
+    tree.write_files("scans/replay.dat", "scans/b.dat")
+    run_job(tree, ["scans"], "sorted/01-late-1", "sorted/01", options=["--exclude", "replay.dat"])
+    assert run_job(tree, ["sorted/*"], "month")["late_files"] == []
+    tree.write_files("scans/c.dat")
+    tree.storage.delete_file("scans/replay.dat")
+    run_job(tree, ["scans"], "sorted/01-late-10", "sorted/01")
+    tree.write_files("scans/replay.dat")
+    assert run_job(tree, ["sorted/*"], "ended")["late_files"] == [tree.get_url("scans/replay.dat")]

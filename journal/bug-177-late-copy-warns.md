@@ -1,0 +1,27 @@
+# Bug 177: an exact copy that arrives during the night's job is reported as missing for good
+
+State: fixed
+
+Found by the model tester "operator2" (find 7). The night's warning is also in 1.2.
+
+## Symptom
+
+With `--duplicate-files skip`, a copy arrived between the seal and the commit. Every read of the night, and of its month, warned of `late_files`. No record was missing.
+
+## Cause
+
+The late check found nothing to sort, so no output ever held that URL.
+
+## Fix
+
+With `skip`, the commit compares its late files with its sources, and marks the equal ones with `is_copy` in `late_file_details`. Readers do not warn of those, and merges do not inherit them. They stay in the night's `late_files` and in its status, which name every file that arrived too late.
+
+Under `refuse`, the job would have failed for the copy, and under `keep` it would have sorted it, so both still warn.
+
+## Cost
+
+With `skip`, the commit reads the head of each late file, and all of a copy.
+
+## Tests
+
+`test_only_a_copy_that_would_be_skipped_gives_no_warning` in `tests/faults/test_late_copies.py` had the copy's warning before.

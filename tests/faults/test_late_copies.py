@@ -1,0 +1,31 @@
+"""A copy that arrives between the seal and the commit adds no missing records."""
+
+import pytest
+
+from support.checker import read_manifest
+from support.inputs import InputTree
+from support.reader_warnings import list_warnings
+
+pytestmark = pytest.mark.usefixtures("storage_environment")
+
+
+@pytest.mark.parametrize("policy, has_new_file", [("skip", False), ("skip", True), ("keep", False)])
+def test_only_a_copy_that_would_be_skipped_gives_no_warning(cluster, policy, has_new_file):
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    job = tree.create_job(["in"], "night", options=["--duplicate-files", policy])
+    cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.late_files", "block")
+    tree.write_records("in/copy.dat", tree.records["in/a.dat"])
+    tree.write_files(*["in/new.dat"] * has_new_file)
+    gate.open()
+    tree.submit(job, expected_status=0)
+    assert tree.get_url("in/copy.dat") in read_manifest(job)["late_files"]
+    tree.submit(tree.create_job(["night"], "month"), expected_status=0)
+    expected_names = ["copy.dat"] * (policy == "keep") + ["new.dat"] * has_new_file
+    for output in ("night", "month"):
+        warnings = list_warnings(cluster, tree.get_url(output))
+        assert [line.rpartition("/")[2] for line in warnings] == expected_names
