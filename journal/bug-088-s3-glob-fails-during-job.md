@@ -16,7 +16,7 @@ The glob returned every matching prefix. An unfinished output looked like one th
 
 A prefix without a manifest is unfinished if it has the marker of [bug 17](bug-017-glob-omits-unfinished-night.md), or staged keys but no input list, which precedes every manifest. A read leaves it out with a warning. Any other prefix still fails.
 
-A first version required a staged key, and one lookup of the original script still failed. A prefix that is listed but has no key, as on MinIO during its first PUT, now counts as unfinished too.
+A first version required a staged key, and one lookup of the original script still failed. A prefix that is listed but has no key, as on MinIO during its first PUT, is no match. It counted as unfinished at first, but the model tester "clients2" (find 13) showed that a deleted output in a versioned bucket then warned for good (`test_glob_does_not_match_a_deleted_output`).
 
 The model tester "identity" found two regressions of that version:
 

@@ -43,10 +43,10 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
     urls = []
     for name in sorted(staging_urls, key=os.fsencode):
         url = _join_url(parent, name)
-        if _has_file(parent, f"{name}/{MANIFEST_NAME}") or not (
-                staging_url := staging_urls[name] or _find_s3_staging_url(parent, name)):
+        if _has_file(parent, f"{name}/{MANIFEST_NAME}") or (
+                staging_url := staging_urls[name] or _find_s3_staging_url(parent, name)) == "":
             urls.append(url)
-        else:
+        elif staging_url is not None:
             warnings.warn(f"output={url} is left out: its job is unfinished or has failed "
                           f"(staging={staging_url})", OutputWarning, stacklevel=2)
     if not urls:
@@ -107,13 +107,14 @@ def _get_next_late_name(parent: Directory, first_name: str, output_urls: Sequenc
     return next(name for name in names if _join_url(parent, name) not in output_urls)
 
 
-def _find_s3_staging_url(parent: Directory, name: str) -> str:
+def _find_s3_staging_url(parent: Directory, name: str) -> str | None:
     """Returns the staging directory of an unfinished job for an output without a manifest. Returns
-    an empty string if there is none, or if a job has published there and its manifest is lost."""
+    an empty string if there is none, or if a job has published there and its manifest is lost.
+    Returns None for a prefix without keys, which MinIO lists before its first object is complete,
+    and in a versioned bucket after the last one is deleted."""
     if not isinstance(parent, S3Directory):
         return ""
-    staging_path = f"{name}/_data"  # MinIO lists a prefix before its first object is complete.
-    marked_path, has_other_key = "", False
+    staging_path, marked_path, has_other_key = "", "", False
     for path in parent.list_files(f"{name}/"):
         if not path.startswith(f"{name}/_data/"):
             has_other_key = True
@@ -124,6 +125,8 @@ def _find_s3_staging_url(parent: Directory, name: str) -> str:
         # The input list precedes every manifest. Another job's marker may have outlived its state.
         if file_name.startswith("_inputs") and staging_path != marked_path:
             return ""
+    if not staging_path and not has_other_key:
+        return None
     # The marker is absent during the store's probe and during cleanup, and up to release 1.2.
     return "" if has_other_key and not marked_path else _join_url(parent,
                                                                   marked_path or staging_path)

@@ -32,10 +32,12 @@ Status check_manifest_exists(const std::string& output_url) {
 
 // Returns the staging directory of an unfinished job for an S3 output without a manifest. Returns
 // an empty string if there is none, or if a job has published there and its manifest is lost.
-Result<std::string> find_s3_staging_url(const std::string& output_url) {
+// Returns nothing for a prefix without keys, which MinIO lists before its first object is complete,
+// and in a versioned bucket after the last one is deleted.
+Result<std::optional<std::string>> find_s3_staging_url(const std::string& output_url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   const std::string data_url = output_url + "/_data";
-  std::string staging_url = data_url;  // MinIO lists a prefix before its first object is complete.
+  std::string staging_url;
   std::string marked_url;
   bool has_other_key = false;
   bool was_published = false;
@@ -51,7 +53,8 @@ Result<std::string> find_s3_staging_url(const std::string& output_url) {
     was_published = name.starts_with("_inputs") && staging_url != marked_url;
     return !was_published;
   }));
-  if (was_published) return "";
+  if (was_published) return std::string();
+  if (staging_url.empty() && !has_other_key) return std::nullopt;
   // The marker is absent during the store's probe and during cleanup, and up to release 1.2.
   return marked_url.empty() && !has_other_key ? staging_url : marked_url;
 }
@@ -99,16 +102,19 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   std::vector<GlobMatch> matches;
   matches.reserve(staging_urls.size());
   for (const auto& [url, staging_url] : staging_urls) matches.push_back({url, staging_url});
-  RS_RETURN_IF_ERROR(run_in_parallel(matches.size(), output::kOutputConcurrency,
-                                     [&](size_t index, size_t) -> Status {
-                                       auto& [url, staging_url, is_hidden] = matches[index];
-                                       if (!absl::IsNotFound(check_manifest_exists(url))) {
-                                         staging_url.clear();
-                                       } else if (is_s3_url(url)) {
-                                         RS_ASSIGN_OR_RETURN(staging_url, find_s3_staging_url(url));
-                                       }
-                                       return absl::OkStatus();
-                                     }));
+  RS_RETURN_IF_ERROR(run_in_parallel(
+      matches.size(), output::kOutputConcurrency, [&](size_t index, size_t) -> Status {
+        auto& [url, staging_url, is_hidden] = matches[index];
+        if (!absl::IsNotFound(check_manifest_exists(url))) {
+          staging_url.clear();
+        } else if (is_s3_url(url)) {
+          RS_ASSIGN_OR_RETURN(const auto found_url, find_s3_staging_url(url));
+          if (!found_url) url.clear();
+          staging_url = found_url.value_or("");
+        }
+        return absl::OkStatus();
+      }));
+  std::erase_if(matches, [](const GlobMatch& match) { return match.url.empty(); });
   for (const proto::SkippedFile& file : expansion.skipped_files) {
     if (!storage::get_base_name(file.url()).starts_with('_')) continue;
     RS_RETURN_IF_ERROR(add_hidden_matches(glob, file.url(), matches));
