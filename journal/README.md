@@ -114,7 +114,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | fixed |
 | [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
 | [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | partly fixed |
-| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | partly fixed |
+| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | fixed |
 | [19](bug-019-verify-ignores-replaced-duplicate.md) | `verify --input` passes although a replaced duplicate's records are in no output | fixed |
 | [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
 | [21](bug-021-sort-attaches-across-stores.md) | `sort` attaches to a `sort` on another S3 store | fixed |
@@ -125,7 +125,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [26](bug-026-final-slash-of-glob.md) | A glob's final slash is ignored | fixed |
 | [27](bug-027-json-exclusion-accepts-incomplete-output.md) | `--exclude '*.json'` turns off the refusal of an incomplete output | fixed |
 | [28](bug-028-removed-source-is-not-listed.md) | A pattern that matches above the input hides `removed_sources` | fixed |
-| [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | partly fixed |
+| [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | fixed |
 | [30](bug-030-archived-second-input.md) | With two inputs, archiving one hides the late files of the other | fixed |
 | [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | fixed |
 | [32](bug-032-correction-with-equal-time.md) | A correction that keeps size and modification time counts as sorted | fixed |
@@ -141,7 +141,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
 | [43](bug-043-small-worker-cannot-decode.md) | A small worker makes a re-sent file "changed", and fails `verify` | fixed |
 | [44](bug-044-merged-read-hides-late-file.md) | A merged read hides the warning about a late file that no other output holds | fixed |
-| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | partly fixed |
+| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | fixed |
 | [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
 | [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
 | [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
@@ -151,34 +151,34 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [52](bug-052-misaligned-lines-with-nul.md) | Misaligned lines with a NUL byte are sorted | partly fixed |
 | [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | partly fixed |
 | [54](bug-054-partial-outage-omits-files.md) | `--max-bad-files` omits intact files during a partial outage | fixed |
-| [55](bug-055-damaged-staged-range.md) | A range that is damaged in storage before the commit is published | open |
+| [55](bug-055-damaged-staged-range.md) | A range that is damaged in storage before the commit is published | fixed |
 | [56](bug-056-unreadable-input-list.md) | A job succeeds with an input list that its readers refuse | fixed |
 | [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | partly fixed |
 | [58](bug-058-missing-trailing-frames.md) | A compressed file that lacks whole trailing members or frames is accepted | partly fixed |
 | [59](bug-059-unchecked-maps-and-suppressed-warnings.md) | The commit's count comes from the maps alone, and late-file warnings can be suppressed | partly fixed |
-| [60](bug-060-state-keeps-input-lists.md) | Finished jobs grow the state until the coordinator aborts | open |
-| [61](bug-061-hung-scratch-disk.md) | One hung scratch disk stops the job | open |
+| [60](bug-060-state-keeps-input-lists.md) | Finished jobs grow the state until the coordinator aborts | fixed |
+| [61](bug-061-hung-scratch-disk.md) | One hung scratch disk stops the job | fixed |
 | [62](bug-062-excluded-sources-share-limit.md) | The nightly command refuses every night once the excluded nights total 1.4 million files | fixed |
-| [63](bug-063-drain-of-only-large-worker.md) | Draining the only worker that can decode a file blocks the queue | open |
-| [64](bug-064-unreadable-parent-blocks-commit.md) | A permanent error of the last fsync blocks the cluster | open |
-| [65](bug-065-slow-segment-takeover-loop.md) | A slow log segment causes takeovers without end | open |
-| [66](bug-066-abort-without-descriptors.md) | A process aborts without a free file descriptor | open |
-| [67](bug-067-foreign-scratch-directory.md) | A worker adopts another user's directory | open |
+| [63](bug-063-drain-of-only-large-worker.md) | Draining the only worker that can decode a file blocks the queue | fixed |
+| [64](bug-064-unreadable-parent-blocks-commit.md) | A permanent error of the last fsync blocks the cluster | fixed |
+| [65](bug-065-slow-segment-takeover-loop.md) | A slow log segment causes takeovers without end | fixed |
+| [66](bug-066-abort-without-descriptors.md) | A process aborts without a free file descriptor | fixed |
+| [67](bug-067-foreign-scratch-directory.md) | A worker adopts another user's directory | fixed |
 | [68](bug-068-late-output-access.md) | The late output of a restricted night is readable by every user | fixed |
 | [69](bug-069-state-readable-by-others.md) | Every local user can read sort keys in the state log | fixed |
-| [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | open |
-| [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | open |
-| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | open |
-| [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | open |
+| [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | fixed |
+| [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | fixed |
+| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | fixed |
+| [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | fixed |
 | [74](bug-074-forked-python-child-hangs.md) | A forked Python child never exits | fixed |
-| [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | open |
-| [76](bug-076-log-injection.md) | File names reach the logs unescaped | open |
+| [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | fixed |
+| [76](bug-076-log-injection.md) | File names reach the logs unescaped | fixed |
 | [77](bug-077-stale-pid-file.md) | After a reboot, start_host.sh can exit 0 without workers | fixed |
-| [78](bug-078-losses-postpone-shortage.md) | Each lost worker postpones the failure of a job that cannot fit | open |
-| [79](bug-079-unreadable-log-segment.md) | A partly stored log segment blocks all jobs, and submit hides a failure | open |
-| [80](bug-080-unbounded-exit-threads-and-read.md) | A blocked task, a failed thread creation and a read of many outputs are not handled | open |
+| [78](bug-078-losses-postpone-shortage.md) | Each lost worker postpones the failure of a job that cannot fit | fixed |
+| [79](bug-079-unreadable-log-segment.md) | A partly stored log segment blocks all jobs, and submit hides a failure | partly fixed |
+| [80](bug-080-unbounded-exit-threads-and-read.md) | A blocked task, a failed thread creation and a read of many outputs are not handled | fixed |
 | [81](bug-081-preparation-without-mount.md) | One `--prepare` while the input is unmounted deletes the day's runs | fixed |
-| [82](bug-082-lost-runs-count-as-scratch.md) | Lost runs of a stopped job count as used scratch | open |
+| [82](bug-082-lost-runs-count-as-scratch.md) | Lost runs of a stopped job count as used scratch | fixed |
 | [83](bug-083-neighbouring-output-refuses-repeat.md) | A repeat exits 2 once a neighbouring night's output appears or is deleted | fixed |
 | [84](bug-084-last-listing-timeout.md) | A slow or stalled last listing leaves a permanent `input_warning` | fixed |
 | [85](bug-085-damaged-s3-night-blocks-next.md) | On S3, a damaged preceding night prevents tonight's job | fixed |
@@ -210,15 +210,15 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [111](bug-111-read-exits-2-after-records.md) | `read` exits 2 after it has written records | fixed |
 | [112](bug-112-python-follows-moved-link.md) | Python reports damage when a link to the output moves | fixed |
 | [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | open |
-| [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | open |
+| [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | fixed |
 | [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
-| [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | open |
+| [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | fixed |
 | [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | open |
 | [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | open |
 | [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
 | [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | open |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
-| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | partly fixed |
+| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | fixed |
 | [123](bug-123-keep-applies-to-other-nights.md) | `--duplicate-files keep` for one night sorts another night's grown file again | fixed |
 | [124](bug-124-late-output-outlives-first.md) | A repeat sorts files twice if only a night's first output was deleted | fixed |
 | [125](bug-125-late-output-inside-first.md) | An output URL that ends with `//` puts the late output inside the first one | fixed |
@@ -235,8 +235,8 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | open |
 | [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
-| [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | open |
-| [140](bug-140-http-without-secret-file.md) | --http listens beyond loopback without an explicit secret file | open |
+| [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | fixed |
+| [140](bug-140-http-without-secret-file.md) | --http listens beyond loopback without an explicit secret file | fixed |
 | [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | partly fixed |
 | [142](bug-142-verify-ignores-late-bad-file.md) | `verify --input` passes although a late truncated or unfinished file is in no output | fixed |
 | [143](bug-143-shards-of-resorted-night.md) | Shards of one URL mix two outputs if the night is sorted again | partly fixed |
@@ -252,20 +252,26 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | open |
 | [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | open |
 | [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | open |
-| [156](bug-156-aws-config-misparsed.md) | The program misparses two forms of the AWS configuration | open |
+| [156](bug-156-aws-config-misparsed.md) | The program misparses two forms of the AWS configuration | fixed |
 | [157](bug-157-script-host-without-mount.md) | A nightly command on a host without the outputs' mount excludes nothing | fixed |
 | [158](bug-158-emptied-file-is-not-listed.md) | A file that is emptied, or overwritten with a sorted file, after the seal is in no list | fixed |
 | [159](bug-159-attached-record-count-is-dropped.md) | `submit --expect-records` exits 0 for another count after it attached to a job | fixed |
 | [160](bug-160-scratch-unmount-leaks-runs.md) | A short absence of the scratch mount leaks every run | open |
-| [161](bug-161-failed-urgent-job-keeps-scratch.md) | A failed urgent job fails the job that it suspended | open |
-| [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | open |
-| [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | open |
-| [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | open |
+| [161](bug-161-failed-urgent-job-keeps-scratch.md) | A failed urgent job fails the job that it suspended | partly fixed |
+| [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | fixed |
+| [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
+| [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
 | [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | open |
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | open |
-| [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | open |
+| [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | open |
 | [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | open |
-| [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | partly fixed |
-| [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | open |
+| [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
+| [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | partly fixed |
+| [173](bug-173-late-outputs-of-linked-night.md) | --exclude-sorted misses the late outputs of a night that is a symbolic link | fixed |
+| [174](bug-174-merge-lacks-late-output.md) | A merge that lacks a night's late output is silent once the input is archived | fixed |
+| [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
+| [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
+| [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | fixed |
+| [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |

@@ -1,8 +1,6 @@
 # Bug 114: an empty output directory fails the commit on a mount that maps owners
 
-State: open
-
-Known issue: On a mount that maps owners, such as sshfs without `idmap=user`, an output directory that was created beforehand fails the commit with `chown failed`. Remove the empty directory, and repeat the command.
+State: fixed
 
 Found by the model tester "storage" (find 16), on 2b3457f.
 
@@ -16,8 +14,12 @@ The job failed after all its work, and so did each repeat.
 
 ## Fix
 
-Not attempted yet.
+If the assembly directory does not belong to the process's user, the mount chooses owners. The output then keeps that owner, and its group if that is the one that new files get. A first version required owner and group to match, and still failed where only the owner is mapped.
+
+## Cost
+
+One more `stat` and a few `getxattr` calls at the commit of a prepared directory.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_empty_output_directory_is_accepted_on_a_mount_that_maps_owners`. It needs root, and uses bindfs instead of sshfs.
+`test_empty_output_directory_is_accepted_on_a_mount_that_maps_owners`, in `tests/faults/test_output_directories.py`, fails on 2b3457f. The original script passes.

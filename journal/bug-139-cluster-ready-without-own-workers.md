@@ -1,8 +1,6 @@
 # Bug 139: cluster --coordinator counts other hosts' workers as its own
 
-State: open
-
-Known issue: `cluster --coordinator` prints `cluster ready` once the coordinator has enough workers from any host, even if its own cannot start. Check with `rangesort workers` that this host's workers are `alive`.
+State: fixed
 
 Found by the model tester "operations" (find 18), on 2b3457f.
 
@@ -16,8 +14,12 @@ The message appeared at once, although this host's `--scratch` was a regular fil
 
 ## Fix
 
-Not attempted yet.
+`cluster` counts only the workers that have its host name and are its children. The workers' status carries the host name, which JSON omits. This also closes the rest of bug 138, which the model tester "operator2" found (find 10): `start_host.sh` exited 0 on a host whose workers could not start.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_operations.py`: `test_cluster_is_not_ready_if_only_the_workers_of_other_hosts_have_joined`. It covers the whole find.
+`test_workers_of_other_hosts_do_not_make_a_cluster_ready` in `tests/integration/test_cluster_readiness.py`; the case with a failing worker fails on 2b3457f.

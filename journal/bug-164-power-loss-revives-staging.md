@@ -1,8 +1,6 @@
 # Bug 164: a power loss brings back the deleted staging directory
 
-State: open
-
-Known issue: A power loss of the output's file system just after a job can bring back `.OUTPUT.rangesort-JOB_ID`, which keeps the records' space and makes a merge by glob fail. Delete that directory if its job has succeeded.
+State: fixed
 
 Found by the model tester "core" (find 15), on 2b3457f.
 
@@ -16,8 +14,12 @@ The output was intact, and the status said `cleaned_up`. The staging directory w
 
 ## Fix
 
-Not attempted yet.
+`delete_staging` syncs the parent directory once the staging directory is gone.
+
+## Cost
+
+One `fsync` of a directory for each job, after its success.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_operations.py`: `test_deletion_of_the_staging_directory_is_synced_before_the_job_is_cleaned_up`. It looks for that `fsync` in a trace of the coordinator, and causes no power loss.
+`test_deletion_of_the_staging_directory_is_synced_before_the_job_is_cleaned_up`, in `tests/faults/test_output_directories.py`, fails on 2b3457f. It checks the system calls; the tester's power losses were not repeated.

@@ -1,8 +1,6 @@
 # Bug 167: output storage without rename is not refused before the work
 
-State: open
-
-Known issue: A POSIX output on a file system that has hard links but no rename fails with `output_unwritable` only after the maps. Try new output storage with a small job first, and choose one that supports rename.
+State: fixed
 
 Found by the model tester "core" (find 11), on 2b3457f.
 
@@ -16,8 +14,12 @@ Found by the model tester "core" (find 11), on 2b3457f.
 
 ## Fix
 
-Not attempted yet.
+Preparing the staging directory also renames a directory inside it.
+
+## Cost
+
+Three more system calls for each start of a job.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_operations.py`: `test_output_storage_without_rename_is_refused_before_any_map`. It needs `/dev/fuse`, and does not cover `--prepare`.
+`test_output_storage_without_rename_is_refused_before_any_map`, in `tests/faults/test_output_directories.py`, fails on 2b3457f.

@@ -46,11 +46,12 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
   RS_RETURN_IF_ERROR(
       cluster.start_workers(worker, options.worker_count, options.first_worker_port));
 
-  Status status = client.wait_for_workers(options.worker_count);
+  Status status =
+      client.wait_for_workers(options.worker_count, launcher::LocalCluster::is_own_worker);
   if (absl::IsUnavailable(status)) {
     console::print_warning(get_message(status));
     client.retry_without_limit();
-    status = client.wait_for_workers(options.worker_count);
+    status = client.wait_for_workers(options.worker_count, launcher::LocalCluster::is_own_worker);
   }
   RS_RETURN_IF_ERROR(status);
   console::print_diagnostic_line(

@@ -107,16 +107,19 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
   }
 }
 
-Result<uint32_t> CoordinatorClient::count_alive_workers() {
+Result<uint32_t> CoordinatorClient::count_alive_workers(const WorkerPredicate& is_counted) {
   proto::ClientRequest request;
   request.set_list_workers(true);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_request(request));
-  return std::ranges::count(reply.workers(), proto::kWorkerAlive, &proto::WorkerStatus::state);
+  return std::ranges::count_if(reply.workers(), [&](const proto::WorkerStatus& worker) {
+    return worker.state() == proto::kWorkerAlive && (!is_counted || is_counted(worker));
+  });
 }
 
-Status CoordinatorClient::wait_for_workers(uint32_t worker_count) {
+Status CoordinatorClient::wait_for_workers(uint32_t worker_count,
+                                           const WorkerPredicate& is_counted) {
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
-    RS_ASSIGN_OR_RETURN(const uint32_t alive_count, count_alive_workers());
+    RS_ASSIGN_OR_RETURN(const uint32_t alive_count, count_alive_workers(is_counted));
     if (alive_count >= worker_count) return {};
     RS_RETURN_IF_ERROR(stop_->wait_for_stop(backoff.take_delay()));
   }

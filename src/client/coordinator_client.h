@@ -45,10 +45,13 @@ class CoordinatorClient {
                                           bool warns_of_outage = false);
 
   // Sends a request for the worker list.
-  Result<uint32_t> count_alive_workers();
+  using WorkerPredicate = std::function<bool(const proto::WorkerStatus&)>;
 
-  // Blocks until `worker_count` workers are alive.
-  Status wait_for_workers(uint32_t worker_count);
+  // Without `is_counted`, counts every alive worker.
+  Result<uint32_t> count_alive_workers(const WorkerPredicate& is_counted = {});
+
+  // Blocks until count_alive_workers returns at least `worker_count`.
+  Status wait_for_workers(uint32_t worker_count, const WorkerPredicate& is_counted = {});
 
   // Lifts connect_timeout for later requests.
   void retry_without_limit() { options_.connect_timeout.reset(); }

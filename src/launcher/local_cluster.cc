@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -186,6 +187,12 @@ Status LocalCluster::start_workers(const worker::WorkerOptions& options, uint32_
   }
   supervisor_.add_children(std::move(children));
   return {};
+}
+
+bool LocalCluster::is_own_worker(const proto::WorkerStatus& worker) {
+  siginfo_t child{};
+  return worker.host() == worker::get_host_name() &&
+         ::waitid(P_PID, worker.process_id(), &child, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
 Result<ChildOptions> LocalCluster::make_child(const std::string& command, const std::string& name,

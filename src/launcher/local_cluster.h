@@ -10,6 +10,7 @@
 #include "client/stop_source.h"
 #include "coordinator/coordinator.h"
 #include "launcher/supervisor.h"
+#include "proto/client.pb.h"
 #include "worker/worker.h"
 
 namespace rangesort::launcher {
@@ -57,6 +58,9 @@ class LocalCluster {
   // there is none. Does not wait for the workers.
   Status start_workers(const worker::WorkerOptions& options, uint32_t worker_count,
                        uint32_t first_port);
+
+  // Returns whether `worker` is a running or unreaped child of this process.
+  static bool is_own_worker(const proto::WorkerStatus& worker);
 
  private:
   Result<ChildOptions> make_child(const std::string& command, const std::string& name,

@@ -25,7 +25,8 @@ namespace {
 
 constexpr std::string_view kStagingInfix = ".rangesort-";
 constexpr std::string_view kAssemblyPrefix = "publish-";
-constexpr size_t kMaxStagingStemBytes = 128;
+// With a dot, kStagingInfix and a job id, this makes the longest name of most file systems.
+constexpr size_t kMaxOutputNameBytes = 227;
 constexpr int kMaxDeletePassCount = 8;
 
 // Renames an assembly directory before its files are deleted, so that a paused publisher cannot
@@ -47,6 +48,18 @@ Result<std::optional<OutputRules>> find_output_rules(const std::string& output_p
                                                      const std::string& assembly_path) {
   Result<AccessRules> rules = make_replacement_rules(output_path);
   bool affects_files = true;
+  if (rules.ok()) {
+    RS_ASSIGN_OR_RETURN(const AccessRules inherited, read_access_rules(assembly_path));
+    if (inherited.owner != ::geteuid()) {
+      // The mount chooses the owner, and possibly a group of which the user is no member.
+      RS_ASSIGN_OR_RETURN(const AccessRules current, read_access_rules(output_path));
+      if (current.owner == inherited.owner) {
+        rules->owner = current.owner;
+        rules->attributes = current.attributes;
+        if (current.group == inherited.group) rules->group = current.group;
+      }
+    }
+  }
   const std::string first_path(get_first_output_url(output_path));
   if (absl::IsNotFound(rules.status()) && first_path != output_path && !first_path.ends_with('/')) {
     RS_ASSIGN_OR_RETURN(const AccessRules inherited, read_access_rules(assembly_path));
@@ -113,6 +126,28 @@ Status probe_hard_link(const std::string& directory_path) {
   ::unlink(link_path.c_str());
   ::unlink(path.c_str());
   return status;
+}
+
+Status probe_directory_rename(const std::string& directory_path) {
+  const std::string path = join_url(directory_path, ".probe-" + generate_random_id());
+  const std::string new_path = path + "-renamed";
+  if (::mkdir(path.c_str(), S_IRWXU) != 0) return make_errno_error(errno, "mkdir", path);
+  Status status;
+  // NFS may report an applied rename as failed.
+  if (std::rename(path.c_str(), new_path.c_str()) != 0 && errno != ENOENT) {
+    status = make_errno_error(errno, "rename", path);
+  }
+  ::rmdir(status.ok() ? new_path.c_str() : path.c_str());
+  return status;
+}
+
+// A glob finds an unfinished output by the name of its staging directory.
+Status check_output_name(const std::string& output_path) {
+  const size_t size_bytes = get_base_name(output_path).size();
+  if (size_bytes <= kMaxOutputNameBytes) return {};
+  return make_storage_error(StatusCode::kInvalidArgument, output_path,
+                            "the output's name has size_bytes={}, expected at most {}", size_bytes,
+                            kMaxOutputNameBytes);
 }
 
 // Creates `path`, which is `target_path` or an ancestor of it.
@@ -214,14 +249,17 @@ bool is_staging_directory(const std::string& path) {
 
 Status PosixStorage::prepare_directory(const std::string& directory_url) {
   RS_RETURN_IF_ERROR(create_directories(directory_url, directory_url));
-  return is_staging_directory(directory_url) ? probe_hard_link(directory_url) : Status();
+  if (!is_staging_directory(directory_url)) return {};
+  RS_RETURN_IF_ERROR(probe_hard_link(directory_url));
+  return probe_directory_rename(directory_url);
 }
 
 std::string PosixStorage::get_staging_url(const std::string& output_url,
                                           const std::string& job_id) {
+  // Releases up to 1.2 accepted longer names, and their jobs must still be cleaned up.
   const std::string name = get_base_name(output_url);
   return join_url(get_parent_url(output_url),
-                  fmt::format(".{}{}{}", name.size() <= kMaxStagingStemBytes ? name : "output",
+                  fmt::format(".{}{}{}", name.size() <= kMaxOutputNameBytes ? name : "output",
                               kStagingInfix, job_id));
 }
 
@@ -234,7 +272,7 @@ std::string PosixStorage::get_published_path(const std::string& /*output_url*/,
 Status PosixStorage::check_output_unused(const std::string& output_url) {
   struct statx attributes {};
   if (::statx(AT_FDCWD, output_url.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &attributes) != 0) {
-    if (errno == ENOENT) return {};
+    if (errno == ENOENT) return check_output_name(output_url);
     if (errno != ENOTDIR) return make_errno_error(errno, "stat", output_url);
     return make_storage_error(StatusCode::kInvalidArgument, output_url,
                               "a parent of the output is not a directory");
@@ -253,6 +291,7 @@ Status PosixStorage::check_output_unused(const std::string& output_url) {
                               "the output is a mount point, which cannot be replaced atomically; "
                               "use a directory below it");
   }
+  RS_RETURN_IF_ERROR(check_output_name(output_url));
   return make_replacement_rules(output_url).status();
 }
 
@@ -289,7 +328,11 @@ Status PosixStorage::delete_staging(const std::string& staging_url,
   if (!is_staging_directory(staging_url)) {
     return make_storage_error(StatusCode::kInvalidArgument, staging_url, "not a staging directory");
   }
-  return delete_tree(staging_url, is_retained).status();
+  RS_ASSIGN_OR_RETURN(const bool is_deleted, delete_tree(staging_url, is_retained));
+  if (!is_deleted) return {};
+  // A power loss would bring the directory back. A job cannot have used an unreadable parent.
+  Status status = sync_directory(get_parent_url(staging_url));
+  return absl::IsPermissionDenied(status) ? Status() : ignore_not_found(std::move(status));
 }
 
 }  // namespace rangesort::storage

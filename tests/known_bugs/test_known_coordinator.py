@@ -2,8 +2,6 @@
 
 import os
 import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -13,7 +11,6 @@ from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.nightly import Nights
-from support.process import wait_until
 from support.records import create_job, make_records
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
@@ -92,24 +89,3 @@ def test_reordered_copy_of_a_sorted_file_is_not_mapped_by_every_nightly_command(
     nights.sort_day("2027-03-01")
     with expect_bug():
         assert cluster.count_faults("map.start") == map_count
-
-
-@mark_known_bug(114)
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount with another owner")
-def test_empty_output_directory_is_accepted_on_a_mount_that_maps_owners(cluster):
-    directory = cluster.storage.root / "mount"
-    (directory / "output").mkdir(parents=True)
-    mount = cluster.enter_context(subprocess.Popen(
-        ["unshare", "--mount", "bindfs", "-f", "--force-user=65534", "--chown-deny", directory,
-         directory]))
-    cluster.callback(mount.kill)
-    wait_until(lambda: Path(f"/proc/{mount.pid}/root{directory}").stat().st_uid == 65534,
-               "bindfs is mounted")
-    cluster.prefix = ("nsenter", f"--target={mount.pid}", "--mount", "setpriv", "--reuid=61001",
-                      "--regid=65534", "--clear-groups", "--inh-caps=+dac_override",
-                      "--ambient-caps=+dac_override")
-    cluster.start(1)
-    status = cluster.run_job(create_job(cluster.storage, make_records(1000), output="mount/output"),
-                             expected_status=None)
-    with expect_bug():
-        assert status.get("state") != "failed", status["error"]

@@ -1,19 +1,12 @@
 """Open bugs of restored state, alerts, start-up checks and the staging directory."""
 
-import contextlib
-import os
-import re
 import shutil
-
-import pytest
 
 from support.checker import is_published
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
-from support.namespace import Namespace
 from support.nightly import Nights
-from support.process import wait_until
 from support.records import create_job, make_records
 
 DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
@@ -72,57 +65,6 @@ def test_no_job_counts_as_prepared_after_a_night_without_files(cluster):
     prepared_count = sum_metric(api, "rangesort_job_prepared")
     with expect_bug():
         assert prepared_count == 0
-
-
-@mark_known_bug(139)
-def test_cluster_is_not_ready_if_only_the_workers_of_other_hosts_have_joined(cluster):
-    cluster.start(1)
-    regular_file = cluster.directory / "file"
-    regular_file.touch()
-    host = cluster.start_process(
-        "cluster", "--directory", cluster.directory / "host", *cluster.get_coordinator_option(),
-        "--workers", 1, "--scratch", regular_file)
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: "cluster ready" in host.read_log() or not host.is_running(),
-                   "the command reports readiness or exits")
-    assert len(cluster.list_workers()) == 1
-    with expect_bug():
-        assert "cluster ready" not in host.read_log()
-
-
-@mark_known_bug(164)
-def test_deletion_of_the_staging_directory_is_synced_before_the_job_is_cleaned_up(cluster):
-    """Without an fsync of the parent directory, a power loss can undo the deletion."""
-    trace_path = cluster.directory / "trace"
-    cluster.start_coordinator(prefix=(
-        "strace", "--follow-forks", "--seccomp-bpf", "--decode-fds=path", "-o", trace_path,
-        "--trace=rmdir,unlinkat,fsync"))
-    cluster.start(1)
-    job_id = cluster.run_job(create_job(cluster.storage, make_records(1000),
-                                        output="sorted/output"))["job_id"]
-    wait_until(lambda: cluster.get_status(job_id)["cleaned_up"], "cleaned_up=true")
-    trace = trace_path.read_text()
-    deletions = list(re.finditer(rf'(rmdir|unlinkat)\(.*\.output\.rangesort-{job_id}"', trace))
-    assert deletions, trace
-    with expect_bug():
-        assert re.search(r"fsync\(\d+<[^>]*/sorted>", trace[deletions[-1].end():])
-
-
-@mark_known_bug(167)
-@pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="needs /dev/fuse")
-def test_output_storage_without_rename_is_refused_before_any_map(cluster):
-    namespace = cluster.enter_context(Namespace("mount"))
-    directory = cluster.storage.root / "mount"
-    directory.mkdir()
-    namespace.run_command("bindfs", "--no-allow-other", "--rename-deny", directory, directory)
-    cluster.callback(namespace.run_command, "umount", "--lazy", directory)
-    cluster.prefix = namespace.prefix
-    cluster.start(1, faults="map.start=sleep:0")
-    job = create_job(cluster.storage, make_records(1000), output="mount/output")
-    error = cluster.run_job(job, expected_status=None)["error"]
-    assert "rename" in error["message"]
-    with expect_bug():
-        assert cluster.count_faults("map.start") == 0
 
 
 @mark_known_bug(168)

@@ -209,6 +209,7 @@ proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& wo
   proto::WorkerStatus status;
   status.set_worker_id(worker.get_id());
   status.set_address(worker.hello.address());
+  status.set_host(worker.hello.host());
   status.set_process_id(worker.hello.process_id());
   status.set_version(worker.hello.program_version());
   status.set_cpu_count(worker.hello.host_cpu_count());
