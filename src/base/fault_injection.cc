@@ -54,6 +54,7 @@ Status inject_fault(std::string_view point, std::string_view path) {
     log_warning("fault injected point={} action={}", point, rule.action);
     if (rule.action == "eio") return make_errno_error(EIO, point, path);
     if (rule.action == "enospc") return make_errno_error(ENOSPC, point, path);
+    if (rule.action == "etimedout") return make_errno_error(ETIMEDOUT, point, path);
     if (rule.action.starts_with("sleep:")) {
       std::this_thread::sleep_for(std::chrono::milliseconds(std::stoll(rule.action.substr(6))));
     } else if (rule.action.starts_with("block:")) {

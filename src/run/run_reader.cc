@@ -10,6 +10,7 @@
 #include <cerrno>
 
 #include "base/aligned_buffer.h"
+#include "base/fault_injection.h"
 #include "base/file_io.h"
 
 namespace rangesort::run {
@@ -78,6 +79,7 @@ Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    std::shared_ptr<const RunPlan> plan,
                                                    RunIdentity identity, RunIndexCache& cache,
                                                    ReadCache* read_cache) {
+  RS_RETURN_IF_ERROR(inject_fault("scratch.open", path));
   RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
   struct stat attributes {};
   if (::fstat(file.get(), &attributes) != 0) return make_errno_error(errno, "fstat", path);

@@ -21,6 +21,12 @@ run::RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_
   return {run::RunIndexCache::Kind::kPackedKeyIndex, run_set_id, run_name, 0};
 }
 
+// Any other error is the disk's. Reducers would wait for it without limit, even if it is a timeout.
+bool is_resource_shortage(const Status& status) {
+  return has_error_number(status, EMFILE) || has_error_number(status, ENFILE) ||
+         has_error_number(status, ENOMEM);
+}
+
 Status check_file_unchanged(const run::RunReader& reader) {
   struct stat attributes {};
   if (::fstat(reader.get_file_descriptor(), &attributes) != 0) {
@@ -229,7 +235,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet
     is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && file != nullptr &&
                    file->get_path() == path && open_readers_.size() < options_.max_open_run_count &&
                    open_readers_.emplace(identity.name, *reader).second;
-  } else if (!absl::IsUnavailable(reader.status())) {
+  } else if (!is_resource_shortage(reader.status())) {
     discard_copy(set.run_set_id, identity.name, path, reader.status());
   }
   // The request that needs a corrupt page reports it.
