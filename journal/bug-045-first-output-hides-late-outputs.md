@@ -30,4 +30,4 @@ One listing for each parent directory of a read, limited on S3 to the names' com
 
 In `tests/integration/test_read_globs.py`, for both readers: `test_readers_name_the_late_outputs_that_they_were_not_given` and `test_reader_that_may_not_list_still_names_first_late_output`. On 1.2 neither got a warning. The bug had no script.
 
-`test_reader_behind_a_gateway_without_listings_names_first_late_output` failed before that change, and its script passes. `test_readers_probe_for_late_outputs` in `tests/integration/test_html_listing.py` has the HTML page, for which `read` failed after 30 s.
+`test_reader_behind_a_gateway_without_listings_names_first_late_output` failed before that change, and its script passes. `test_readers_probe_for_late_outputs` in `tests/integration/test_html_listing.py` has the HTML page, for which `read` failed after 30 s. The model tester "clients2" (find 15) found the Python reader's part independently, and its script passes.

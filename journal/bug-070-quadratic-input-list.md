@@ -22,4 +22,4 @@ One hash set of the input URLs for each listing with exclusions, and for each ch
 
 ## Tests
 
-`InputMatcherTest` has the selection rules, and 200,000 queries of a list of 200,000 URLs, which a scan would not finish. The earlier expected failure compared CPU times; it passed with the fix, and was removed as a timed test.
+`InputMatcherTest` has the selection rules, and 200,000 queries of a list of 200,000 URLs, which a scan would not finish. The earlier expected failure compared CPU times; it passed with the fix, and was removed as a timed test. Both original scripts pass.

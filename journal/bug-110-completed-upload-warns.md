@@ -18,7 +18,7 @@ Readers compared whole URLs, and an upload always changes its name.
 
 Under the rule of [bug 44](bug-044-merged-read-hides-late-file.md), a URL also counts as held without its upload suffix. Merges would otherwise have inherited the false warning.
 
-The model tester "merges" (find 4) showed that an upload that completes as a copy is still reported: no output records the repair. `test_month_does_not_report_an_upload_that_completed_as_a_copy` is an expected failure.
+The model tester "merges" (find 4) showed that an upload that completes as a copy is still reported: no output records the repair. `test_month_does_not_report_an_upload_that_completed_as_a_copy` is an expected failure. A fix is possible and was not attempted: the late job would have to publish an empty output that records the copy, and readers would count that URL as held.
 
 ## Cost
 

@@ -39,4 +39,4 @@ That of bug 18. The commit of a merge reads the skipped copies of a night's own 
 
 `test_merge_finds_late_files_of_a_night_that_excluded_other_nights` failed on 1.2 with an empty list. The tester's script passes.
 
-In `tests/integration/test_reused_names.py`, these failed before the last change: `test_merge_warns_of_a_file_in_an_undated_directory_without_a_source`, `test_merge_finds_a_late_file_of_a_first_night_whose_output_is_beside_its_input`, `test_merge_does_not_report_a_skipped_copy_as_late_after_its_compression` and `test_merge_reports_new_records_under_the_name_of_a_skipped_copy`.
+In `tests/integration/test_reused_names.py`, these failed before the last change: `test_merge_warns_of_a_file_in_an_undated_directory_without_a_source`, `test_merge_finds_a_late_file_of_a_first_night_whose_output_is_beside_its_input`, `test_merge_does_not_report_a_skipped_copy_as_late_after_its_compression` and `test_merge_reports_new_records_under_the_name_of_a_skipped_copy`. The scripts of "clients2" and "operator2" pass.

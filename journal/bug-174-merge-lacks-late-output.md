@@ -24,4 +24,4 @@ Each listing of a merge's input lists the parent of each first output once more,
 
 ## Tests
 
-`test_merge_without_a_late_output_of_an_archived_night_reports_its_files` in `tests/integration/test_reused_names.py` had an empty list before.
+`test_merge_without_a_late_output_of_an_archived_night_reports_its_files` in `tests/integration/test_reused_names.py` had an empty list before. The tester's script passes.

@@ -24,4 +24,4 @@ With `skip`, the commit reads the head of each late file, and all of a copy.
 
 ## Tests
 
-`test_only_a_copy_that_would_be_skipped_gives_no_warning` in `tests/faults/test_late_copies.py` had the copy's warning before.
+`test_only_a_copy_that_would_be_skipped_gives_no_warning` in `tests/faults/test_late_copies.py` had the copy's warning before. The tester's script passes.
