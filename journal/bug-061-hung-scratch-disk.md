@@ -43,3 +43,5 @@ A task can wait 30 s for a worker whose disk has just hung. If a task fails on a
 `simulator --capacity-faults` finds the bug with `tests/planted_bugs/wait_for_hung_worker.patch`: 18 of seeds 1 to 400 fail, 14 of them without progress and without a `blocked_reason` (2, 127, 128, 136, 211 and others). Seeds 1 to 2,000 pass without the patch. The new faults have runs of their own, so the other seeds draw the same faults as before.
 
 At first, any number of disks could hang. Each stall of a majority waits out the documented 5 minutes, and several in a row exceeded the simulator's 900 s, so at most half of them hang now.
+
+One of seeds 2,001 to 4,000 still exceeds that time (3283, on the commit that fixes bug 181). With 20 of 40 disks hung, stalled holders were found in waves 5 minutes apart, and the job had a `blocked_reason` meanwhile. The cause is not established; most of the remaining holders may have been hung each time.
