@@ -371,16 +371,12 @@ submit_job() {
     --output "$(get_output_url "$1" "$2")" "${@:3}" "${exclusions[@]}"
 }
 
-# Usage: get_selection COMMAND... Runs a dry run. Prints how many files it accepts, or its refusal.
-get_selection() {
-  local hidden_messages=all
-  "$@" || true
-  printf '%s\n' "${reply%%,\"input_bytes\":*}"
-}
-
-# Usage: get_late_selection OPTION... As get_selection, for this night's next late job.
+# Usage: get_late_selection OPTION... Prints how many files this night's next late job would accept,
+# or its refusal.
 get_late_selection() {
-  get_selection submit_job 0 "${end_indexes[0]}" "$@" --dry-run
+  local hidden_messages=all
+  submit_job 0 "${end_indexes[0]}" "$@" --dry-run || true
+  printf '%s\n' "${reply%%,\"input_bytes\":*}"
 }
 
 # The commit has compared an output's count and checksum with those of the input as it was read. An
@@ -497,9 +493,11 @@ sort_own_late_files() {
   if $has_other_nights &&
     { $excludes_outputs || [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; }; then
     record_exclusions "$@"
+    sort_late_files 0 "$@"
     check_ended_exclusions "$@"
+  else
+    sort_late_files 0 "$@"
   fi
-  sort_late_files 0 "$@"
 }
 
 # Compares `expected_count` with the total of the night's outputs.
@@ -551,8 +549,8 @@ sort_late_files() {
 
 # Usage: sort_inherited_files DAY_OFFSET OPTION... As sort_late_files, for another night.
 sort_inherited_files() {
-  if has_day_directory "$input_url" && is_foreign_input "$@"; then
-    report_problem "$EXIT_INCOMPLETE" "${2#--} has no file of output=${first_urls[$1]}, so may be \
+  if has_day_directory "$input_url" && ! is_own_input "$@"; then
+    report_problem "$EXIT_INCOMPLETE" "${2#--} shows no file of output=${first_urls[$1]}, so may be \
 the input of another series: run the nightly command for that night"
   else
     sort_late_files "$@"
@@ -618,8 +616,11 @@ is_sorted_from() {
 # Usage: find_other_night input|output|sorted_input. Whether another night of the window has input
 # files, an output, or an output that was sorted from its input. Sets `found_urls`.
 find_other_night() {
-  local offset padding input url
-  for ((offset = -window_days; offset <= window_days; ++offset)); do
+  # An absent mount is no evidence, and must not delay tonight's job.
+  local offset padding input url is_other_night=true has_awaited_mount=true
+  # From 28 days on, a night has tonight's day directory in both forms.
+  local max_offset=$((window_days < 28 ? window_days : 27))
+  for ((offset = -max_offset; offset <= max_offset; ++offset)); do
     for padding in "" unpadded; do
       input=$(shift_date "$offset" "$input_url" "$padding")
       url=$(shift_date "$offset" "$output_url" "$padding")
@@ -627,7 +628,8 @@ find_other_night() {
       [[ -z $padding || $found_urls != "input=$input output=$url" ]] || continue
       found_urls="input=$input output=$url"
       case $1 in
-        input) probe_input "--input=$input" "${name_options[@]}" --allow-empty=false || ! has_no_records ;;
+        input) probe_input "--input=$input" "${name_options[@]}" --allow-empty=false ||
+          { (($? != EXIT_UNKNOWN)) && ! has_no_records; } ;;
         output) has_output "$url" ;;
         sorted_input) is_sorted_from "$url" "$input" "$offset" ;;
       esac && return
@@ -659,13 +661,16 @@ If the directory is not a day, set RANGESORT_NIGHTLY_WINDOW_DAYS=0 for this comm
   is_day_directory_constant=true
 }
 
-# Usage: is_foreign_input DAY_OFFSET OPTION... Whether it has files, but none of that night's outputs.
-is_foreign_input() {
+# Usage: is_own_input DAY_OFFSET OPTION... Whether that night's output was sorted from that input, or
+# holds one of its files, or the input has no records. The first option is --input=URL.
+is_own_input() {
   local option options=() selection
+  ! is_sorted_from "${first_urls[$1]}" "${2#*=}" "$1" || return 0
   for option in "${@:2}"; do [[ $option == --inherit-options=* ]] || options+=("$option"); done
-  selection=$(get_selection run_dry_run "${options[@]}")
-  [[ $selection == *'"input_file_count":'* &&
-    $selection == "$(get_selection run_dry_run "${options[@]}" --exclude-sorted "${first_urls[$1]}")" ]]
+  run_dry_run "${options[@]}" || { has_no_records; return; }
+  selection=${reply%%,\"input_bytes\":*}
+  run_dry_run "${options[@]}" --exclude-sorted "${first_urls[$1]}" || { has_reason all_sorted; return; }
+  [[ $reply != "$selection",* ]]
 }
 
 # Usage: select_inputs DAY_OFFSET. Sets `options` to the inputs of another night. One without the
@@ -778,8 +783,14 @@ check_window_overlap() {
 # Without the outputs' mount, this host would exclude nothing. The coordinator must agree about
 # each first output that this host does not see. Only an output holds all of its own files.
 check_outputs_are_visible() {
-  local offset url
+  local offset url min_offset=0 max_offset=0
+  # The late job of another night excludes that night's window.
   for ((offset = -window_days; offset <= window_days; ++offset)); do
+    ((${start_indexes[$offset]} == 0)) || continue
+    ((offset >= min_offset)) || min_offset=$offset
+    ((offset <= max_offset)) || max_offset=$offset
+  done
+  for ((offset = min_offset - window_days; offset <= max_offset + window_days; ++offset)); do
     ((offset != 0 && ${start_indexes[$offset]} != 0)) || continue
     url=$(get_output_url "$offset" 0)
     if probe_input --input "$url" --exclude-sorted "$url" ||

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: Once a night is merged, deleted and archived, sorting a file for it under the URL of one of its earlier files passes for sorting it again, and the next nights then sort their skipped copies of its files. Give such a file a new name. Conversely, a copy stays refused after its holder's night was sorted again, if that night kept none of its file names, or if release 1.2 skipped the copy. Sort it with `--duplicate-files keep`.
+Known issue: A skipped copy stays refused after its holder's night was sorted again, if that night kept none of its files unchanged, or if release 1.2 skipped the copy; sort it with `--duplicate-files keep`. Sorting a merged and deleted night's own files a second time releases the copies of its files too, so archive that night's input.
 
 Found by the model tester "operator" (find 2), on 2b3457f.
 
@@ -24,7 +24,14 @@ An input list has `skipped_copies`: the digest and the holder of each file that 
 | Was sorted again without the file | Sorted (bug 14). |
 | Is in any other state | Refused under any name. No program can tell a merged output from a withdrawn one. |
 
-The first fix took any output of that night for a repeated sort. The model tester "proof" (find 3, on 7398888) showed that a late file of a merged night, or a first output that outlives its late one, then released the copy. A copy now records the job ID of the night's first output, and hashes of up to 8 source URLs of the night. Only another job's first output with one of those URLs counts as a repeated sort. Recording a checksum instead was tried: `test_nightly_weeks.py` refused it, for a night whose only file was corrected. A night that keeps no name looks exactly like a merged night with a late file, so that copy is refused, as is one of 1.2, which recorded no holder (find 5). Deciding these cases needs a record of the merge beside the deleted outputs, which was not attempted.
+The first fix took any output of that night for a repeated sort. The model tester "proof" (find 3, on 7398888) showed that a late file of a merged night, or a first output that outlives its late one, then released the copy. A copy now records the job ID of the night's first output, and checksums of up to 8 sources of the night. Only another job's first output with one of those contents counts as a repeated sort. An earlier version compared URLs, which released the copy when a late file of a merged night reused a name, as depots do every day.
+
+These histories leave the same input and the same nightly outputs:
+
+- Night 1 held `a.dat`, which night 2 skipped. It was billed and deleted, and a new `a.dat` was sorted for it. The copy must not be sorted.
+- Night 1's `a.dat` was wrong. It was replaced, and the night was deleted and sorted again. The copy is now in no output.
+
+So that copy is refused, as is one of 1.2, which recorded no holder (find 5). A record of the merge beside the nightly outputs would not make the second case safe: a night can be billed with `read`, or merged by 1.2, without any record. It would also make a merge write to its input.
 
 The same tester (find 7) showed that each copy counted twice against the limit of the input list. It now counts once, plus its holder's URL and 64 bytes, which keeps the document within what readers accept. With short URLs, an input of nothing but such copies thus still reaches the limit at about three quarters of the files that 1.2 accepted.
 
@@ -46,4 +53,6 @@ An optional member of the input list, with one entry for each copy. A holder tha
 
 Five tests of `test_skipped_copies.py` failed on 1.2, where the copy was sorted or left no record. Others cover the nearest ordinary cases. The tester's script passes.
 
-`test_late_file_of_a_merged_night_does_not_release_its_copies`, `test_copy_of_a_late_file_is_released_only_by_a_new_first_output` and `test_skipped_copy_counts_once_against_the_limit_of_the_input_list` failed after the first fix. The scripts of finds 3 and 7 pass. `tests/known_bugs/test_known_duplicates.py` has the reused name and the needless refusal.
+`test_late_file_of_a_merged_night_does_not_release_its_copies`, `test_copy_of_a_late_file_is_released_only_by_a_new_first_output` and `test_skipped_copy_counts_once_against_the_limit_of_the_input_list` failed after the first fix. The scripts of finds 3 and 7 pass. `tests/known_bugs/test_known_duplicates.py` has the needless refusal. The reused name of the first of those tests, and the renamed source of `test_unchanged_source_proves_that_the_holder_was_sorted_again`, failed with URLs.
+
+`test_nightly_weeks.py` expected the copy to be sorted in the second history, which makes the first one wrong. Its operator now sorts the copy's night again there, as for a deleted night. Its checks of the records are unchanged.

@@ -1,8 +1,6 @@
 # Bug 17: a month's glob silently omits a failed or unfinished night
 
-State: partly fixed
-
-Known issue: A command with a glob in `--exclude-sorted` is refused while the glob matches another unfinished job, even if it only repeats an accepted job. The accepted job continues: follow it with `rangesort wait`, or name the outputs one by one.
+State: fixed
 
 Found by the model tester "leads" (find 1), on 2b3457f.
 
@@ -33,11 +31,11 @@ The model tester "readers" found two more regressions:
 - Find 2: a glob in `--exclude-sorted` refused the repeat of an accepted job once a later night was queued. A command whose own output has an accepted job is now exempt, as one with a published output was. A new job is still refused while another match is prepared, because both could sort one file.
 - Find 4: `cancel` cannot remove the marker of a job that the coordinator no longer knows. The marker stays, because the night is still missing, also if another cluster's output was deleted again. The refusal and the manual now say to delete it. The script expects the merge to succeed without that step, and still fails.
 
-The model tester "merges" (find 1) showed that the exemption for an accepted job sorted a file into two nights: a preparation has the same marker, and its publishing command lists the input again. The exemption is removed, so only a published output is exempt, and find 2 of "readers" is open again. The fix of this bug itself causes that refusal of a repeat, through its marker for every accepted job. A refusal is the lesser fault. Telling the two apart needs the job's state from the coordinator, which was not attempted.
+The model tester "merges" (find 1) showed that the exemption for an accepted job sorted a file into two nights: a preparation has the same marker, and its publishing command lists the input again. Only the coordinator can tell the two apart, so the client now sends its refusal with the request, as `listing_refusal`. The coordinator takes it for the result of the listing. Such a request still attaches to a queued or running job, but creates or continues none.
 
 ## Cost
 
-One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for each match, and on S3 one listing for each match without a manifest. A merge on S3 is now refused while a matching job is unfinished, as on POSIX. Release 1.2 reads published outputs as before.
+One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for each match, and on S3 one listing for each match without a manifest. A merge on S3 is now refused while a matching job is unfinished, as on POSIX. A request has one more field, and the refusal of a glob needs the coordinator. Release 1.2 reads published outputs as before.
 
 ## Tests
 
@@ -45,4 +43,4 @@ In `tests/integration/test_read_globs.py`, on POSIX and S3: `test_glob_reports_f
 
 The fault test `test_job_whose_publication_was_rejected_can_be_discarded` now expects exactly the marker after an expiry on S3, in place of no key.
 
-`test_merge_says_how_to_remove_the_marker_of_an_unknown_job` and `test_exclusion_glob_refuses_an_unfinished_night_after_a_preparation` failed before those changes. `test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job` is an expected failure.
+`test_merge_says_how_to_remove_the_marker_of_an_unknown_job` and `test_exclusion_glob_refuses_an_unfinished_night_after_a_preparation` failed before those changes. So did `test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job`.

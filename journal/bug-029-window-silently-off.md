@@ -27,7 +27,7 @@ The model tester "options" (find 6) found that one file with another date in a r
 3. Another night's manifest names its own day's directory, and the output URL has no day directory, so that the output is of this series: it follows the date.
 4. Other days' directories have input or outputs: refused. Otherwise constant.
 
-Its finds 13 and 14 were regressions of the refusal: with `--prepare` every input seemed to have files, and an excluded or empty file counted as input. The probes now omit that option, and need records.
+Its finds 13 and 14 were regressions of the refusal: with `--prepare` every input seemed to have files, and an excluded or empty file counted as input. The probes now omit that option, and need records. They also ignore an absent mount, which blocked tonight's job (find 15). The check for another series took a failed dry run, as without workers, for a pass (find 18); it now needs the manifest's input or two successful dry runs. Nights that are 28 or more days away are no evidence, since both forms can then be equal (find 19; `test_same_day_of_last_month_does_not_make_a_day_directory_constant`).
 
 Rule 2 cannot tell the first night of depot 2, on the second of a month, from a day directory: `2027/10/1/2027-10-01` beside `2027/10/2/2027-10-02` is the same tree in both layouts. It takes the day, so the other depot is checked like a preceding night.
 
@@ -41,6 +41,6 @@ In `tests/integration/test_nightly_window.py`: `test_window_reaches_the_previous
 
 `test_depot_number_is_not_taken_for_the_day` in `tests/integration/test_nightly_options.py` found the other depot's records before that repair.
 
-`test_file_with_another_date_in_a_day_directory_hides_no_other_night` got status 0 with missing files in three of its four layouts before the last change. `test_depot_number_in_input_and_output_urls_is_accepted` has the ordinary case. `test_day_directory_with_an_excluded_file_of_another_date_is_prepared_and_sorted` was refused before.
+`test_file_with_another_date_in_a_day_directory_hides_no_other_night` got status 0 with missing files in three of its four layouts before the last change. `test_depot_number_in_input_and_output_urls_is_accepted` has the ordinary case. `test_day_directory_with_an_excluded_file_of_another_date_is_prepared_and_sorted` was refused before. Finds 15 and 18 have `test_absent_input_mount_of_last_month_does_not_prevent_a_night_in_a_day_directory` and `test_input_of_another_series_is_not_sorted_if_its_dry_runs_fail`.
 
 The testers' scripts for finds 6 and 8 stop at the refusal.

@@ -22,7 +22,7 @@ The leader keeps the last refusal of up to 20 outputs for a day, or until that o
 
 The refusals are not in the state log: a rejected request should not need a write, and the following nights report a missed night themselves (bug 2).
 
-The model tester "proof" showed what remains: the coordinator cannot record a command that the client refuses or that never runs, and the page shows an omitted file only with its job. A request that reports the script's result would cover the first, but not a wrong address or secret, and was not built.
+The model tester "proof" showed what remains: the coordinator cannot record a command that the client refuses or that never runs, and the page shows an omitted file only with its job. A request that reports the script's result would cover the first, but not a wrong address or secret, and was not built. For a command that never reaches it, no fix exists in the coordinator: a cluster whose nightly timer has failed and one that has no nightly timer send it the same requests, and only the first needs an alert.
 
 ## Cost
 

@@ -30,16 +30,16 @@ Earlier attempts decided in the script, by comparing the file counts of dry runs
 
 The tester "window" also found that a dated `--config` path made nights without input look unsorted (find 9). A night without its own file now uses tonight's. Its lead that the wait for a lock ignored the fraction of `--timeout 0.5h` was right too.
 
-The model tester "operator2" found three more regressions. A late output of 1.2 may record another night's pattern (find 1), so the patterns of its first output apply instead. A list of 1.2 does not show whose a pattern was; the changelog says to repeat a command that meant it. The script needed `HOME` (find 4), and consumed a `--config` that is a pipe (find 5); it now copies such a file. Rule 3 covers its find 6. A night's `--exclude-sorted` outputs are inherited and recorded too, while they exist (find 11). An `input_list` in tonight's configuration no longer enters other nights' checks (find 12).
+The model tester "operator2" found three more regressions. A late output of 1.2 may record another night's pattern (find 1), so the patterns of its first output apply instead. A list of 1.2 does not show whose a pattern was; the changelog says to repeat a command that meant it. The script needed `HOME` (find 4), and consumed a `--config` that is a pipe (find 5); it now copies such a file. Rule 3 covers its find 6. A night's `--exclude-sorted` outputs are inherited and recorded too, while they exist (find 11). An `input_list` in tonight's configuration no longer enters other nights' checks (find 12). A late output that shares no input URL with the first one, such as that of one named file, does not set the night's options (find 17).
 
 `test_nightly_weeks.py` now gives each night its own pattern. It found that tonight's `--exclude` argument hid a preceding night without an output, with status 0. That check now has only the configured patterns (`test_pattern_on_the_command_line_hides_no_missed_night`).
 
 ## Cost
 
-Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its first and last output, and those between if the first has patterns. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing.
+Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing.
 
 ## Tests
 
 All are in `tests/integration/test_nightly_options.py`. `test_file_that_a_night_excluded_stays_excluded` and `test_patterns_on_the_command_line_apply_to_their_night_alone` failed on 1.2. The original script passes.
 
-These failed with the comparison of dry runs: `test_repeat_that_sorts_a_late_file_does_not_restore_an_ended_exclusion`, `test_exclusion_of_a_failed_repeat_lasts`, `test_exclusion_of_a_repeat_lasts_if_its_file_arrives_afterwards`, `test_new_first_output_overrides_the_patterns_of_a_remaining_late_output`, `test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night`, `test_config_exclusion_that_matches_a_sorted_file_blocks_no_late_file` and `test_malformed_file_that_the_config_excludes_is_not_listed_as_omitted`. So did `test_file_that_a_night_left_to_another_output_is_not_sorted_again`, `test_input_list_of_the_config_applies_to_its_night_alone`, `test_pattern_in_a_late_output_of_release_1_2_is_not_inherited` and `test_command_needs_no_home_variable_and_accepts_a_piped_config`. The other tests of exclusions there cover the earlier finds.
+These failed with the comparison of dry runs: `test_repeat_that_sorts_a_late_file_does_not_restore_an_ended_exclusion`, `test_exclusion_of_a_failed_repeat_lasts`, `test_exclusion_of_a_repeat_lasts_if_its_file_arrives_afterwards`, `test_new_first_output_overrides_the_patterns_of_a_remaining_late_output`, `test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night`, `test_config_exclusion_that_matches_a_sorted_file_blocks_no_late_file` and `test_malformed_file_that_the_config_excludes_is_not_listed_as_omitted`. So did `test_late_output_of_one_named_file_does_not_set_the_options_of_its_night`, `test_file_that_a_night_left_to_another_output_is_not_sorted_again`, `test_input_list_of_the_config_applies_to_its_night_alone`, `test_pattern_in_a_late_output_of_release_1_2_is_not_inherited` and `test_command_needs_no_home_variable_and_accepts_a_piped_config`. The other tests of exclusions there cover the earlier finds.

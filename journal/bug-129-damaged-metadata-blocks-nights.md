@@ -18,7 +18,7 @@ The script tolerated only errors that named a range file. A job refuses an exclu
 
 A damaged checksum file no longer prevents a job (bug 85).
 
-A damaged input list or manifest still does. They are the only record of which files the output holds, and its input may have changed or been archived since. Running the job without that exclusion would publish those records twice, so the refusal stays. It names the file, raises `RangesortSubmissionRefused`, and has a row in the runbook. Once the damaged output is restored or deleted, all nights can be sorted.
+A damaged input list or manifest still does. They are the only record of which files the output holds, and its input may have changed or been archived since. Running the job without that exclusion would publish those records twice, so the refusal stays. A damaged night that held a copy of tonight's file, and one that held another file of that size, can leave the same metadata and archived input; tonight must skip the file in one and sort it in the other. Only a search of the range files for tonight's records could decide, which was not built. It names the file, raises `RangesortSubmissionRefused`, and has a row in the runbook. Once the damaged output is restored or deleted, all nights can be sorted.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Every repeat exits with 4. The same input gives 0 if no command had read the fil
 
 ## Fix
 
-Not attempted, for lack of time. The warning also reports a file that was lost by mistake, so it needs an acknowledgement, or proof that another output holds the file.
+None. A file that was removed on purpose and one that was lost after its preparation leave the same input and outputs, and only the first night is complete. That case needs an acknowledgement, which would be a new feature. A moved file could be found in another output by its digest, but the manifest has only its URL; recording the digest was not attempted. Status 0 on every repeat was rejected, since a repeat after an unknown outcome would then hide a lost file.
 
 ## Tests
 

@@ -1,8 +1,6 @@
 # Bug 135: alerts stay on for jobs that have no work left
 
-State: open
-
-Known issue: After a bad file is given up, its failed late job keeps `RangesortJobFailed` firing for 48 hours, and a day without files leaves a prepared job and its alert. `cancel` that job.
+State: fixed
 
 Found by the model tester "operations" (find 10), on 2b3457f.
 
@@ -16,8 +14,12 @@ The nightly commands exited with status 0, but `rangesort_job_failed` stayed 1. 
 
 ## Fix
 
-Not attempted yet.
+A command without `--prepare` cancels its output's stopped job if all its input is sorted, or if it finds no records and the job has none either. A job whose files have all vanished is kept, because their mount may be absent.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failures in `tests/known_bugs/test_known_operations.py`: `test_no_job_counts_as_failed_once_its_bad_file_is_given_up`, `test_no_job_counts_as_prepared_after_a_night_without_files`. They read the metrics, and do not evaluate the alert rules.
+In `tests/integration/test_nightly_stopped_jobs.py`, `test_no_job_counts_as_failed_once_its_bad_file_is_given_up` and `test_no_job_counts_as_prepared_after_a_night_without_files` found the metric at 1 before the fix. `test_prepared_job_is_kept_while_its_files_are_missing` has the nearest other case.

@@ -18,6 +18,8 @@ For each other night whose first output it does not see, the script asks the coo
 
 The model tester "window" found that the first version took any directory with records for an output (find 1), and asked only if no output at all was visible (find 7).
 
+The model tester "core2" (find 14) showed that the late job of another night excludes nights up to two windows away, which were not checked. They are now, for up to six more dry runs. The test has that case as `output_before_the_window`.
+
 ## Cost
 
 One dry run for each other night without an output: usually three.

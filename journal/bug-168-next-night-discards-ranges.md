@@ -1,8 +1,6 @@
 # Bug 168: a failed night loses its ranges once a neighbouring night is published
 
-State: open
-
-Known issue: A failed night that has a late file writes all its ranges again if a neighbouring night is published before the repeat. The output is correct; to keep the ranges, repeat the failed night first.
+State: fixed
 
 Found by the model tester "core" (find 16), on 2b3457f.
 
@@ -16,8 +14,12 @@ All 200 ranges were written again, although none of the job's files had changed.
 
 ## Fix
 
-Not attempted yet.
+A further excluded output counts by its effect: the job keeps its ranges unless that output holds one of its files, or adds a skipped copy or a removed source to the listing. Dropping an output still needs a new listing, since the job may have skipped a file for it.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_operations.py`: `test_failed_night_keeps_its_ranges_after_the_next_night_is_published`. It covers the next night, not a new late output in the window.
+`test_failed_night_keeps_its_ranges_after_the_next_night_is_published` in `tests/integration/test_nightly_stopped_jobs.py` wrote all ranges again before the fix.

@@ -1,5 +1,6 @@
 #include "client/inherited_options.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -45,57 +46,68 @@ Result<RecordedJob> read_job(const std::string& output_url, Result<output::Manif
   return RecordedJob{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
 }
 
-struct NightExclusions {
-  Patterns active_patterns;
+// What the next late job of a night inherits.
+struct NightOptions {
+  RecordedJob job;
   // The patterns of the first output that a late output lacks. Every repeat of the first job needs
   // them, so they do not become active again.
   Patterns ended_patterns;
-  Patterns output_urls;  // Of --exclude-sorted.
 };
 
-// Returns the exclusions of a night up to `output_url`, which `last` wrote.
-Result<NightExclusions> read_exclusions(const std::string& output_url, const RecordedJob& last) {
-  NightExclusions exclusions{.active_patterns = last.options.exclude_patterns(),
-                             .output_urls = last.options.excluded_output_urls()};
+// Whether the late output at `url` was sorted with its night's options. One may instead hold a
+// single named file, remain of a deleted first output, or have the patterns of another night
+// from 1.2.
+bool has_night_options(const std::string& url, const RecordedJob& late, const RecordedJob& first) {
+  const std::vector<std::string>& first_urls = first.manifest.input_urls;
+  const absl::flat_hash_set<std::string_view> input_urls(first_urls.begin(), first_urls.end());
+  const bool precedes_first = std::ranges::count(first.options.excluded_output_urls(), url) > 0 &&
+                              late.manifest.commit_unix_ms <= first.manifest.commit_unix_ms;
+  return late.marks_transient_patterns && !precedes_first &&
+         std::ranges::any_of(late.manifest.input_urls, [&](const std::string& input_url) {
+           return input_urls.contains(input_url);
+         });
+}
+
+// Returns the options of a night's outputs up to `output_url`.
+Result<NightOptions> read_night_options(const std::string& output_url) {
+  const Result<output::Manifest> manifest = output::read_required_manifest(output_url);
+  RS_RETURN_IF_ERROR(manifest.status());
   const std::string first_url(get_first_output_url(output_url));
   const std::string prefix = first_url + std::string(kLateOutputInfix);
   int last_index = 0;
-  if (first_url == output_url || !absl::SimpleAtoi(output_url.substr(prefix.size()), &last_index))
-    return exclusions;
-  const Result<RecordedJob> first = read_job(first_url, output::read_manifest(first_url));
-  if (absl::IsNotFound(first.status())) return exclusions;
+  const bool is_late =
+      first_url != output_url && absl::SimpleAtoi(output_url.substr(prefix.size()), &last_index);
+  Result<RecordedJob> first = absl::NotFoundError("");
+  if (is_late) first = read_job(first_url, output::read_manifest(first_url));
+  if (absl::IsNotFound(first.status())) {
+    RS_ASSIGN_OR_RETURN(RecordedJob job, read_job(output_url, manifest));
+    return NightOptions{std::move(job)};
+  }
   RS_RETURN_IF_ERROR(first.status());
-  add_patterns(first->options.excluded_output_urls(), exclusions.output_urls);
-  const Patterns& first_patterns = first->options.exclude_patterns();
-  // A late output may remain of a deleted first output. One of release 1.2 may have the patterns of
-  // another night.
-  const auto is_ignored = [&](const std::string& url, const RecordedJob& late) {
-    return !late.marks_transient_patterns ||
-           (std::ranges::count(first->options.excluded_output_urls(), url) > 0 &&
-            late.manifest.commit_unix_ms <= first->manifest.commit_unix_ms);
-  };
-  if (is_ignored(output_url, last)) exclusions.active_patterns = first_patterns;
-  for (int index = 1; index <= last_index && !first_patterns.empty(); ++index) {
+  NightOptions night{*first};
+  for (int index = 1; index <= last_index; ++index) {
     const std::string url = prefix + std::to_string(index);
-    const Result<RecordedJob> late = read_job(url, output::read_manifest(url));
+    Result<RecordedJob> late = read_job(url, output::read_manifest(url));
     if (absl::IsNotFound(late.status())) continue;
     RS_RETURN_IF_ERROR(late.status());
-    if (is_ignored(url, *late)) continue;
-    add_patterns(subtract_patterns(first_patterns, late->options.exclude_patterns()),
-                 exclusions.ended_patterns);
+    if (!has_night_options(url, *late, *first)) continue;
+    add_patterns(
+        subtract_patterns(first->options.exclude_patterns(), late->options.exclude_patterns()),
+        night.ended_patterns);
+    night.job = *std::move(late);
   }
-  exclusions.active_patterns =
-      subtract_patterns(exclusions.active_patterns, exclusions.ended_patterns);
-  return exclusions;
+  proto::InputOptions& options = night.job.options;
+  *options.mutable_exclude_patterns() =
+      subtract_patterns(options.exclude_patterns(), night.ended_patterns);
+  add_patterns(first->options.excluded_output_urls(), *options.mutable_excluded_output_urls());
+  return night;
 }
 
 // As inherit_options. Returns whether `request` had an exclusion that is new to that night.
 Result<bool> apply_options(const std::string& output_url, proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const RecordedJob job,
-                      read_job(output_url, output::read_required_manifest(output_url)));
-  RS_ASSIGN_OR_RETURN(NightExclusions exclusions, read_exclusions(output_url, job));
-  const output::Manifest& manifest = job.manifest;
-  const proto::InputOptions& inherited = job.options;
+  RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+  const output::Manifest& manifest = night.job.manifest;
+  const proto::InputOptions& inherited = night.job.options;
   request.set_record_size(manifest.record_size);
   request.set_key(manifest.key);
   request.set_columns(manifest.columns);
@@ -103,20 +115,21 @@ Result<bool> apply_options(const std::string& output_url, proto::JobRequest& req
 
   proto::InputOptions& options = *request.mutable_input_options();
   *options.mutable_transient_exclude_patterns() =
-      subtract_patterns(options.exclude_patterns(), exclusions.active_patterns);
+      subtract_patterns(options.exclude_patterns(), inherited.exclude_patterns());
   const bool has_new_exclusion =
-      !subtract_patterns(options.transient_exclude_patterns(), exclusions.ended_patterns).empty() ||
-      std::ranges::any_of(subtract_patterns(options.excluded_output_urls(), exclusions.output_urls),
-                          [&](const std::string& url) {
-                            return get_first_output_url(url) != get_first_output_url(output_url);
-                          });
+      !subtract_patterns(options.transient_exclude_patterns(), night.ended_patterns).empty() ||
+      std::ranges::any_of(
+          subtract_patterns(options.excluded_output_urls(), inherited.excluded_output_urls()),
+          [&](const std::string& url) {
+            return get_first_output_url(url) != get_first_output_url(output_url);
+          });
   for (const std::string& url :
-       subtract_patterns(exclusions.output_urls, options.excluded_output_urls())) {
+       subtract_patterns(inherited.excluded_output_urls(), options.excluded_output_urls())) {
     // A deleted output holds no file.
     if (!absl::IsNotFound(output::read_manifest(url).status()))
       options.add_excluded_output_urls(url);
   }
-  add_patterns(exclusions.active_patterns, *options.mutable_exclude_patterns());
+  add_patterns(inherited.exclude_patterns(), *options.mutable_exclude_patterns());
   add_patterns(inherited.include_patterns(), *options.mutable_include_patterns());
   options.set_record_terminator(inherited.record_terminator());
   // A prefix tells the files with a header from those without, which that job could not.

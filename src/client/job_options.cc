@@ -34,7 +34,8 @@ Status add_listed_urls(const std::string& path, InputPaths& paths, proto::JobReq
 }
 
 Result<proto::InputOptions> make_input_options(const JobOptions& options, const InputPaths& paths,
-                                               const std::string& output_url) {
+                                               const std::string& output_url,
+                                               std::string& listing_refusal) {
   proto::InputOptions input_options;
   RS_ASSIGN_OR_RETURN(const auto exclusions,
                       paths.resolve_patterns("--exclude", options.exclude_patterns));
@@ -42,9 +43,9 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options, const 
   RS_ASSIGN_OR_RETURN(const auto inclusions,
                       paths.resolve_patterns("--include", options.include_patterns));
   input_options.mutable_include_patterns()->Add(inclusions.begin(), inclusions.end());
-  RS_ASSIGN_OR_RETURN(
-      const std::vector<std::string> excluded_urls,
-      resolve_excluded_urls(options.excluded_output_urls, output_url, options.duplicate_files));
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> excluded_urls,
+                      resolve_excluded_urls(options.excluded_output_urls, output_url,
+                                            options.duplicate_files, listing_refusal));
   input_options.mutable_excluded_output_urls()->Add(excluded_urls.begin(), excluded_urls.end());
   if (options.header_prefix.size() > options.header_bytes) {
     return make_error(StatusCode::kInvalidArgument,
@@ -88,8 +89,9 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),
                       resolve_url_option("--output", options.output_url));
-  RS_ASSIGN_OR_RETURN(*request.mutable_input_options(),
-                      make_input_options(options, paths, request.output_url()));
+  RS_ASSIGN_OR_RETURN(
+      *request.mutable_input_options(),
+      make_input_options(options, paths, request.output_url(), *request.mutable_listing_refusal()));
   request.set_key(layout.format_specification());
   RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
                       output::normalize_columns(options.columns, layout));

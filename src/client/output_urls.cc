@@ -257,7 +257,8 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
 
 Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
                                                        const std::string& own_output_url,
-                                                       proto::DuplicatePolicy duplicate_files) {
+                                                       proto::DuplicatePolicy duplicate_files,
+                                                       std::string& listing_refusal) {
   RS_ASSIGN_OR_RETURN(OutputUrls outputs,
                       resolve_output_urls("--exclude-sorted", arguments, own_output_url));
   if (std::ranges::any_of(outputs.job_ids, [](const auto& job_id) { return !job_id.empty(); })) {
@@ -277,14 +278,13 @@ Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::st
       }
     }
   }
-  // A staging marker is no exemption: a prepared, failed or expired job lists its input again.
-  if (outputs.warnings.empty() || check_manifest_exists(own_output_url).ok()) {
-    return std::move(outputs.urls);
+  if (!outputs.warnings.empty() && !check_manifest_exists(own_output_url).ok()) {
+    listing_refusal = fmt::format(
+        "--exclude-sorted: {}; its files could be sorted twice, so finish or cancel an "
+        "unfinished job first, or name the outputs one by one",
+        outputs.warnings.front());
   }
-  return make_error(StatusCode::kInvalidArgument,
-                    "--exclude-sorted: {}; its files could be sorted twice, so finish or cancel an "
-                    "unfinished job first, or name the outputs one by one",
-                    outputs.warnings.front());
+  return std::move(outputs.urls);
 }
 
 Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs) {

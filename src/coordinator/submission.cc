@@ -56,6 +56,10 @@ void inherit_columns(const std::set<std::string>& columns, const sort::RecordLay
 
 void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission,
                    const std::stop_token& stop_token) {
+  if (const std::string& refusal = submission.request.listing_refusal(); !refusal.empty()) {
+    submission.inputs = absl::InvalidArgumentError(refusal);
+    return;
+  }
   Result<input::InputListing> listing = input::inspect_inputs(submission.request, {stop_token});
   if (!listing.ok()) {
     submission.inputs = listing.status();

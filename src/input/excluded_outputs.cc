@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <map>
 
-#include "base/compressed_name.h"
+#include "base/file_version.h"
 #include "base/late_output.h"
 #include "base/s3_url.h"
 #include "input/file_names.h"
@@ -32,11 +32,18 @@ Status check_unfinished_output(const std::string& url, const proto::JobRequest& 
   return {};
 }
 
+// Identifies a source of release 1.0, which has no digest.
+uint32_t hash_source_version(const proto::SourceFile& source) {
+  const std::string text = fmt::format("{} {} {}", source.url(), source.size_bytes(),
+                                       get_version_time_or_etag(source.version()));
+  return static_cast<uint32_t>(sort::hash_bytes(std::as_bytes(std::span(text))));
+}
+
 }  // namespace
 
-uint32_t hash_source_url(std::string_view url) {
-  return static_cast<uint32_t>(
-      sort::hash_bytes(std::as_bytes(std::span(remove_compression_extension(url)))));
+uint32_t hash_source(const proto::SourceFile& source) {
+  return source.has_digest() ? static_cast<uint32_t>(source.digest().checksum())
+                             : hash_source_version(source);
 }
 
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
@@ -165,8 +172,8 @@ class ExcludedOutputReader {
     return {};
   }
 
-  // An output at the holder's URL proves nothing: after the night was merged and deleted, a late
-  // file gets that URL.
+  // Neither an output at the holder's URL nor a source's name proves anything: after the night was
+  // merged and deleted, a late file gets both.
   bool is_holder_sorted_again(const proto::SkippedCopy& copy) {
     const std::string_view url = get_first_output_url(copy.output_url());
     if (url == request_.output_url()) return true;
@@ -174,12 +181,12 @@ class ExcludedOutputReader {
     if (output == excluded_.listed_outputs.end() || output->manifest.job_id == copy.first_job_id())
       return false;
     const size_t index = output - excluded_.listed_outputs.begin();
-    absl::flat_hash_set<uint32_t>& hashes = source_url_hashes_[index];
+    absl::flat_hash_set<uint32_t>& hashes = source_hashes_[index];
     if (hashes.empty()) {
       for (const auto& source : excluded_.outputs[index].files)
-        hashes.insert(hash_source_url(source.url()));
+        hashes.insert({hash_source(source), hash_source_version(source)});
     }
-    return std::ranges::any_of(copy.source_url_hashes(),
+    return std::ranges::any_of(copy.source_hashes(),
                                [&](uint32_t hash) { return hashes.contains(hash); });
   }
 
@@ -216,7 +223,7 @@ class ExcludedOutputReader {
   ExcludedOutputs excluded_;
   absl::flat_hash_set<uint64_t> held_checksums_;  // Of the first indexed_output_count_ outputs.
   size_t indexed_output_count_ = 0;
-  std::map<size_t, absl::flat_hash_set<uint32_t>> source_url_hashes_;  // By output index.
+  std::map<size_t, absl::flat_hash_set<uint32_t>> source_hashes_;  // By output index.
   RefusalList refusals_;
 };
 

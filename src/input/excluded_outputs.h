@@ -25,8 +25,8 @@ struct ExcludedOutputs {
   absl::flat_hash_set<std::string> released_copy_urls;
 };
 
-// Returns an element of SkippedCopy.source_url_hashes.
-uint32_t hash_source_url(std::string_view url);
+// Returns an element of SkippedCopy.source_hashes.
+uint32_t hash_source(const proto::SourceFile& source);
 
 // Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
 // would put a late file into a second output.

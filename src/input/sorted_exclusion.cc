@@ -186,7 +186,7 @@ class SortedExclusion {
     if (is_same_night(source.output_url)) return;
     proto::SkippedCopy& copy = *selection_.provenance.add_skipped_copies();
     copy.set_output_url(std::string(source.output_url));
-    copy.add_source_url_hashes(hash_source_url(source.file->url()));
+    copy.add_source_hashes(hash_source(*source.file));
     proto::SourceFile& content = *copy.mutable_file() = proto::make_source_file(file);
     content.set_size_bytes(source.file->size_bytes());
     if (source.file->has_digest()) *content.mutable_digest() = source.file->digest();
@@ -197,20 +197,20 @@ class SortedExclusion {
   void record_siblings(std::span<const ListedOutput> outputs) {
     absl::flat_hash_map<std::string_view, std::string_view> job_ids;  // By output URL.
     // By the URL of the night's first output.
-    absl::flat_hash_map<std::string_view, std::vector<uint32_t>> url_hashes;
+    absl::flat_hash_map<std::string_view, std::vector<uint32_t>> source_hashes;
     for (size_t index = 0; index < outputs.size(); ++index) {
       job_ids[outputs[index].url] = outputs[index].manifest.job_id;
-      std::vector<uint32_t>& hashes = url_hashes[get_first_output_url(outputs[index].url)];
+      std::vector<uint32_t>& hashes = source_hashes[get_first_output_url(outputs[index].url)];
       for (const proto::SourceFile& source : excluded_outputs_[index].files) {
         if (hashes.size() == kMaxSiblingCount) break;
         if (!found_contents_.contains(get_content_key(source)))
-          hashes.push_back(hash_source_url(source.url()));
+          hashes.push_back(hash_source(source));
       }
     }
     for (proto::SkippedCopy& copy : *selection_.provenance.mutable_skipped_copies()) {
       const std::string_view url = get_first_output_url(copy.output_url());
       copy.set_first_job_id(std::string(job_ids[url]));
-      for (const uint32_t hash : url_hashes[url]) copy.add_source_url_hashes(hash);
+      for (const uint32_t hash : source_hashes[url]) copy.add_source_hashes(hash);
     }
   }
 

@@ -135,9 +135,9 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
     const proto::SkippedCopy& copy = provenance.skipped_copies(static_cast<int>(index));
     OutputJson element = encode_file(copy.file());
     element["output"] = encode_bytes(copy.output_url());
-    if (!copy.source_url_hashes().empty()) {
+    if (!copy.source_hashes().empty()) {
       element["first_job_id"] = copy.first_job_id();
-      element["source_url_hashes"] = fmt::format("{:08x}", fmt::join(copy.source_url_hashes(), ""));
+      element["source_hashes"] = fmt::format("{:08x}", fmt::join(copy.source_hashes(), ""));
     }
     return element;
   });
@@ -266,9 +266,9 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
     proto::SkippedCopy& copy = *provenance.add_skipped_copies();
     decode_file(element, *copy.mutable_file());
     copy.set_output_url(element["output"].get_bytes());
-    if (!element.has_member("source_url_hashes")) return;
+    if (!element.has_member("source_hashes")) return;
     copy.set_first_job_id(element["first_job_id"].get_string());
-    decode_hashes(element["source_url_hashes"], *copy.mutable_source_url_hashes());
+    decode_hashes(element["source_hashes"], *copy.mutable_source_hashes());
   };
   const auto add_exclusion = [&](const JsonField& element) {
     proto::Exclusion& exclusion = *provenance.add_exclusions();

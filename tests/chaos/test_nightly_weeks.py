@@ -278,11 +278,11 @@ class Schedule:
                 if get_day(name) == day:
                     deleted_ids |= oracle.read_content_ids(f"sorted/{name}")
                     self.nights.delete_output(name)
-        if not (is_repeated and oracle.files[day]):
-            # A copy is refused while the night that held it has no output.
+        if not (is_repeated and deleted_ids & set(oracle.files[day].values())):
+            # A copy is refused until the night that held it has an output with an earlier file.
             self.changed_days |= {other for other, files in enumerate(oracle.files)
                                   if other != day and deleted_ids & set(files.values())}
-        elif day >= self.first_open_day:
+        if is_repeated and oracle.files[day] and day >= self.first_open_day:
             self.run_command(day)
 
     def complete_all_nights(self):

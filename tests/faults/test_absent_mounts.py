@@ -469,6 +469,20 @@ def test_absent_input_mount_of_one_night_does_not_end_the_checks_of_the_others(c
     nights.check_outputs()
 
 
+def test_absent_input_mount_of_last_month_does_not_prevent_a_night_in_a_day_directory(cluster):
+    mount = Mount(cluster, "scans/2027/02")
+    nights = Nights(cluster, "--connect-timeout", "1s")
+    cluster.start(1)
+    directories = ["2027/02/28/2027-02-28", "2027/03/01/2027-03-01"]
+    for directory in directories:
+        nights.deliver_file(directory, "a.dat")
+    (mount.path / "28").rename(mount.volume.root / "28")
+    nights.sort_day(directories[0])
+    mount.detach()
+    nights.sort_day(directories[1], expected_status=3, RANGESORT_NIGHTLY_ATTEMPTS="1")
+    nights.check_outputs()
+
+
 def test_resumed_sort_names_the_mount_that_it_waits_for(cluster):
     mount = Mount(cluster, "depots/a")
     job = create_depot_job(cluster, mount)

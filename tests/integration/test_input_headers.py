@@ -60,7 +60,7 @@ def test_only_files_that_start_with_the_prefix_have_a_header(cluster, header):
     job = tree.sort(["in"], "first", paths, options)
     cluster.run_command("verify", tree.get_url("first"))
     cluster.run_command("verify", tree.get_url("first"), "--input", tree.get_url("in"))
-    assert "other inputs" in tree.submit(job.replace(options=options[:2]), 2).stderr
+    assert "other header" in tree.submit(job.replace(options=options[:2]), 2).stderr
 
     # The same records without their header are not late.
     tree.write_records(paths[0], tree.records[paths[0]])

@@ -306,6 +306,19 @@ def test_input_list_of_the_config_applies_to_its_night_alone(cluster, nights):
     nights.check_outputs()
 
 
+def test_same_day_of_last_month_does_not_make_a_day_directory_constant(cluster):
+    cluster.start(1)
+    nights = Nights(cluster)
+    paths = [f"{day.replace('-', '/')}/{day}" for day in ("2027-02-02", *DAYS[:2])]
+    for path in paths[:2]:
+        nights.deliver_file(path, "a.dat")
+        nights.sort_day(path, RANGESORT_NIGHTLY_WINDOW_DAYS="0")
+    nights.copy_file(f"{paths[1]}/a.dat", f"{paths[2]}/copy.dat")
+    # A preparation excludes the same outputs, and takes fewer commands.
+    result = nights.sort_day(paths[2], "--prepare", RANGESORT_NIGHTLY_WINDOW_DAYS="28")
+    assert "copy.dat: an output in --exclude-sorted holds" in result.stderr
+
+
 def test_depot_number_in_input_and_output_urls_is_accepted(cluster):
     cluster.start(1)
     nights = Nights(cluster)
@@ -361,6 +374,35 @@ def test_pattern_in_a_late_output_of_release_1_2_is_not_inherited(nights):
     nights.deliver_file(DAYS[0], "c.dat")
     nights.sort_day(DAYS[1])
     nights.check_outputs()
+
+
+def test_late_output_of_one_named_file_does_not_set_the_options_of_its_night(cluster, nights):
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    nights.sort_day(DAYS[0], "--exclude", "replay.dat")
+    records = nights.deliver_file(DAYS[0], "b.dat", bytes(100))
+    job = nights.make_job(f"{DAYS[0]}/b.dat", "--header-bytes", 100)
+    cluster.run_job(job.replace(output=f"sorted/{DAYS[0]}-late-1", records=records))
+    nights.deliver_file(DAYS[0], "c.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_input_of_another_series_is_not_sorted_if_its_dry_runs_fail(cluster):
+    """The earlier output has an input URL that resembles neither form of the day directory."""
+    cluster.start(1)
+    nights = Nights(cluster)
+    write_unexpected_file(nights, "2027/10/1/2027-10-01/other.dat")
+    jobs = [nights.make_job(directory).replace(output=f"sorted/{day}") for directory, day
+            in (("archive", "2027-10-01"), ("2027/10/2/2027-10-02", "2027-10-02"))]
+    for job in jobs:
+        nights.deliver_file(job.inputs[0].removeprefix("scans/"), "a.dat")
+    run_nightly(cluster, jobs[0])
+    run_nightly(cluster, jobs[1], expected_status=4)
+    cluster.run_client("drain", cluster.list_workers()[0]["worker_id"])
+    result = run_nightly(cluster, jobs[1].replace(options=("--timeout", "1s")), expected_status=4,
+                         RANGESORT_NIGHTLY_VERIFY="none", RANGESORT_NIGHTLY_ATTEMPTS="1")
+    assert "another series" in result.stderr
+    assert len(cluster.run_client("status")["jobs"]) == 2
 
 
 def test_command_needs_no_home_variable_and_accepts_a_piped_config(cluster, nights):
@@ -555,17 +597,17 @@ def test_night_waits_until_an_output_with_unknown_sources_is_deleted(nights, nam
     nights.check_outputs()
 
 
-@pytest.mark.parametrize("is_partial", [False, True], ids=["all_outputs", "one_output"])
-def test_host_without_the_mount_of_the_outputs_starts_no_job(cluster, nights, is_partial):
-    expected_outputs = ["2027-02-28"] * is_partial + [DAYS[0]]
-    if is_partial:
-        nights.deliver_file("2027-02-28", "a.dat")
+@pytest.mark.parametrize("hidden_path", ["sorted", f"sorted/{DAYS[0]}", "sorted/2027-02-26"],
+                         ids=["all_outputs", "one_output", "output_before_the_window"])
+def test_host_without_the_mount_of_the_outputs_starts_no_job(cluster, nights, hidden_path):
+    expected_outputs = ["2027-02-26", "2027-02-28"] * (hidden_path != "sorted") + [DAYS[0]]
+    for day in expected_outputs[:-1]:
+        nights.deliver_file(day, "a.dat")
     for day in expected_outputs:
         nights.sort_day(day)
     nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/copy.dat")
     host = cluster.enter_context(Namespace("mount"))
-    host.run_command("mount", "-t", "tmpfs", "none",
-                     nights.storage.get_url(f"sorted/{DAYS[0]}" if is_partial else "sorted"))
+    host.run_command("mount", "-t", "tmpfs", "none", nights.storage.get_url(hidden_path))
     result = subprocess.run(
         [*host.prefix, SCRIPT,
          *get_nightly_arguments(cluster.coordinator_addresses[0], nights.make_job(DAYS[1]))],

@@ -97,7 +97,9 @@ def test_night_with_files_but_no_output_is_reported_until_it_is_sorted(nights, h
 
 
 def test_nights_without_new_records_or_not_yet_due_need_no_output(nights):
-    nights.options = ("--exclude", "*.md5")
+    config_path = nights.cluster.directory / "job.toml"
+    config_path.write_text('exclude = ["*.md5"]\n')
+    nights.options = ("--config", config_path)
     sort_new_file(nights, DAYS[0])
     nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/copy.dat")
     nights.storage.write_file(f"scans/{DAYS[2]}/a.md5", b"text\n")

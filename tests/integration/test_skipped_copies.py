@@ -8,7 +8,7 @@ import pytest
 import xxhash
 
 from support.checker import read_manifest
-from support.inputs import InputTree, read_input_list
+from support.inputs import InputTree, convert_input_list_to_release_1_0, read_input_list
 
 pytestmark = pytest.mark.all_storages
 COPY_PATH = "in/2/copy.dat.gz"
@@ -91,6 +91,20 @@ def test_copy_is_sorted_once_its_holder_is_sorted_again_without_it(tree):
     sort_late_files(tree, [COPY_PATH])
 
 
+@pytest.mark.parametrize("case", ["renamed", "release_1_0"])
+def test_unchanged_source_proves_that_the_holder_was_sorted_again(tree, case):
+    if case == "release_1_0":
+        convert_input_list_to_release_1_0(tree.create_job(["in/1"], "sorted/1"))
+    sort_second_night_with_copy(tree)
+    path = "in/1/renamed.dat" if case == "renamed" else "in/1/a.dat"
+    if case == "renamed":
+        tree.move_file("in/1/a.dat", path)
+    tree.storage.delete_file("in/1/b.dat")
+    tree.storage.delete_directory("sorted/1")
+    tree.sort(["in/1"], "sorted/1", [path], exclude_outputs(tree, "sorted/2"))
+    sort_late_files(tree, [COPY_PATH])
+
+
 def test_late_copy_is_recorded_in_one_empty_output(tree):
     sort_second_night(tree)
     tree.write_records(COPY_PATH, tree.records["in/1/b.dat"])
@@ -130,12 +144,13 @@ def test_copy_that_release_1_2_skipped_is_refused_by_its_url(tree):
     sort_late_files(tree, [], tree.get_url("month"))
 
 
-def test_late_file_of_a_merged_night_does_not_release_its_copies(tree):
+@pytest.mark.parametrize("path", ["in/1/late.dat", "in/1/a.dat"], ids=["new_name", "reused_name"])
+def test_late_file_of_a_merged_night_does_not_release_its_copies(tree, path):
     sort_second_night_with_copy(tree)
     merge_first_night(tree)
     tree.storage.delete_directory("in/1")
-    tree.write_files("in/1/late.dat")
-    tree.sort(["in/1"], "sorted/1", ["in/1/late.dat"], exclude_outputs(tree, "sorted/2"))
+    tree.write_files(path)
+    tree.sort(["in/1"], "sorted/1", [path], exclude_outputs(tree, "sorted/2"))
     check_copy_refusal(tree)
 
 

@@ -37,23 +37,3 @@ def test_copy_is_sorted_once_a_holder_without_other_files_is_sorted_again(cluste
     assert result.returncode == 0 or b"may already be sorted" in result.stdout
     with expect_bug():
         assert result.returncode == 0
-
-
-@mark_known_bug(13)
-def test_late_file_with_a_name_of_a_merged_night_does_not_release_its_copies(cluster):
-    cluster.start(1)
-    tree = InputTree(cluster)
-    tree.write_files("in/1/a.dat", "in/2/b.dat")
-    tree.sort(["in/1"], "sorted/1", ["in/1/a.dat"])
-    tree.write_records("in/2/a.dat", tree.records["in/1/a.dat"])
-    tree.sort(["in/2"], "sorted/2", ["in/2/b.dat"], ["--exclude-sorted", tree.get_url("sorted/1")])
-    tree.sort(["sorted/1"], "month", ["in/1/a.dat"])
-    tree.storage.delete_directory("sorted/1")
-    tree.write_files("in/1/a.dat")
-    tree.sort(["in/1"], "sorted/1", ["in/1/a.dat"])
-    job = tree.create_job(["in/2"], "sorted/2-late-1",
-                          options=["--exclude-sorted", tree.get_url("sorted/2")])
-    result = tree.submit(job, expected_status=None)
-    assert result.returncode == 0 or b"may already be sorted" in result.stdout
-    with expect_bug():
-        assert result.returncode == 2

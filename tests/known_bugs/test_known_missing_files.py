@@ -5,32 +5,14 @@ import pytest
 from support.checker import read_manifest
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
-from support.outputs import publish_records, serialize_manifest
-from support.process import wait_until
+from support.outputs import serialize_manifest
 from support.reader_warnings import list_warnings
-from support.records import create_job, make_records
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
 
 def merge_outputs(tree, inputs, output):
     tree.submit(tree.create_job(inputs, output), expected_status=0)
-
-
-@mark_known_bug(17)
-def test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job(cluster, storage):
-    cluster.start_coordinator()
-    publish_records(cluster, make_records(50), output="sorted/01")
-    second = create_job(storage, make_records(50, seed=3), "--exclude-sorted",
-                        storage.get_url("sorted/0*"), directory="scans/02", output="sorted/02")
-    job_id = cluster.submit_job(second)
-    cluster.submit_job(create_job(storage, make_records(50, seed=5), directory="scans/03",
-                                  output="sorted/03"))
-    wait_until(lambda: cluster.run_command("read", storage.get_url("sorted/*")).stderr.count(
-        "is left out") == 2, "a read names both unfinished nights")
-    reply = cluster.run_client("submit", *second.get_options(), "--detach", expected_status=None)
-    with expect_bug():
-        assert reply.get("job_id") == job_id
 
 
 @mark_known_bug(110)

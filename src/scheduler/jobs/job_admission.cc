@@ -64,11 +64,35 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   return difference.missing_indexes.empty() && difference.refused_indexes.empty();
 }
 
-// A job's provenance describes a listing with these options, so other options need a new one.
-std::string serialize_selection(const proto::JobRequest& request) {
-  proto::InputOptions options = request.input_options();
-  options.clear_max_bad_file_count();
-  return options.SerializeAsString();
+// A job's provenance describes a listing with its options, so other options need a new one. A
+// further excluded output does not if it has no effect. has_same_selection checks the job's own
+// files.
+bool can_keep_listing(const proto::JobRecord& job, const Submission& submission) {
+  const auto serialize_options = [](proto::InputOptions options) {
+    options.clear_max_bad_file_count();
+    options.clear_excluded_output_urls();
+    return options.SerializeAsString();
+  };
+  const auto count_effects = [](const proto::Provenance& provenance) {
+    return std::pair(std::ranges::count(provenance.skipped_files(), proto::SkippedFile::SORTED,
+                                        &proto::SkippedFile::reason),
+                     provenance.removed_sources_size());
+  };
+  const proto::InputOptions& old_options = job.request().input_options();
+  const proto::InputOptions& options = submission.request.input_options();
+  return serialize_options(options) == serialize_options(old_options) &&
+         includes_values(options.excluded_output_urls(), old_options.excluded_output_urls()) &&
+         (options.excluded_output_urls_size() == old_options.excluded_output_urls_size() ||
+          count_effects(submission.provenance) == count_effects(job.provenance()));
+}
+
+// Whether the submission shows that nothing is left for the stopped `job`. An input that has lost
+// all its files may be an absent mount, so that job keeps its runs.
+bool has_no_work(const proto::JobRecord& job, const Submission& submission) {
+  const std::string reason = get_attached_reason(submission.inputs.status());
+  return proto::is_stopped(job.state()) && !job.commit_decided() && !submission.request.prepare() &&
+         (reason == kReasonAllSorted ||
+          (job.input_bytes() == 0 && (reason == kReasonNoFiles || reason == kReasonNoRecords)));
 }
 
 // Jobs with equal values can use each other's runs.
@@ -313,6 +337,10 @@ Result<const proto::JobRecord*> JobAdmission::replace_job(const proto::JobRecord
 
 Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecord& job,
                                                            Submission& submission) {
+  if (has_no_work(job, submission)) {
+    dispatcher_.end_job(job, proto::CANCELLED);
+    return submission.inputs.status();
+  }
   const bool has_failed = job.state() == proto::FAILED;
   if (has_failed && !job.error().retryable()) return replace_job(job, submission);
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
@@ -330,12 +358,12 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
   const bool takes_new_files = job.accepted_files().empty() && submission.inputs.ok() &&
                                !proto::find_late_urls(job, *files).empty();
-  const bool keeps_files =
-      !job.ranges().empty() && !takes_new_files && can_keep_files(job, difference) &&
-      serialize_selection(request) == serialize_selection(job.request()) &&
-      is_same_job(job, submission) && compare_record_count(job, request).empty() &&
-      job.provenance().bad_files().size() <=
-          static_cast<int64_t>(request.input_options().max_bad_file_count());
+  const bool keeps_files = !job.ranges().empty() && !takes_new_files &&
+                           can_keep_files(job, difference) && can_keep_listing(job, submission) &&
+                           is_same_job(job, submission) &&
+                           compare_record_count(job, request).empty() &&
+                           job.provenance().bad_files().size() <=
+                               static_cast<int64_t>(request.input_options().max_bad_file_count());
   if (keeps_files) {
     add_ranges_notice(job, submission);
     request.set_range_count(job.request().range_count());
