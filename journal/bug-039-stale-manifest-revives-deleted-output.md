@@ -29,10 +29,14 @@ an empty prefix. Two remedies were examined.
 
 - The publisher deletes its manifest if it finds the ranges gone afterwards. A delayed PUT may have
   no publisher left, and a stale DELETE could remove a later job's manifest, which is worse.
-- The manifest is a multipart upload, which a successor can abort. A trial showed that MinIO of
-  January 2025 honours `If-None-Match` on its completion, so this could be a complete fix. It was
-  not built: it replaces the request on which every commit's atomicity rests, needs a new probe that
-  refuses other stores, and cannot be tested on Amazon S3 here.
+- The manifest is a multipart upload, which the winner aborts before it reports success. This was
+  tried with boto3 against MinIO of January 2025, and works there: the old upload was listed, and
+  after its abort and the manifest's deletion, both a delayed completion and a duplicate of the
+  winner's got `NoSuchUpload`. Each of 150 races of four completions with `If-None-Match` had one
+  winner. It is not in the product. It replaces the request on which every commit's atomicity
+  rests, and cannot be tested on Amazon S3 here. It would refuse stores that enforce the condition
+  only on PUT, and need `s3:ListBucketMultipartUploads` for every job. A mistake there would replace
+  a manifest silently, whereas this bug gives readers an error.
 
 ## Cost
 

@@ -24,6 +24,8 @@ These options were rejected, by reading:
 - Checksum files in a sibling of `_data/JOB_ID` would be deleted by the earlier runbooks' step for a lost state, which removes every such directory but the manifest's.
 - Neither these nor another location protects the outputs that 1.1 and 1.2 have published, so the policy is needed in any case.
 
+No fix is possible for the existing outputs. The deletion is a request of the released 1.0 program, with the user's credentials, on objects that 1.1 or 1.2 wrote; no code of this release runs at any point of that sequence.
+
 An older release keeps its own bugs. In particular, none knows of the files that are retained for a moved manifest (bug 10).
 
 ## Cost
