@@ -29,6 +29,9 @@ The first fix removed the timeout altogether. The model tester "nights" (find 2)
 input mount then held the commit, `cancel` and urgent jobs without limit or message. Its find 6,
 `ENOTCONN` in this listing, is bug 89.
 
+An outage of the output used up the same 15 minutes (model tester "core2", find 13). The listing now
+has its own timer (`OutageOfTheOutputDoesNotShortenTheWaitForTheListing`).
+
 ## Cost
 
 An outage of the input's storage now delays a commit by up to 15 minutes instead of 10 s. While a

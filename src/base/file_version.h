@@ -3,6 +3,8 @@
 // differs between the hosts of a shared mount.
 #pragma once
 
+#include <charconv>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -26,6 +28,16 @@ inline std::string remove_change_time(std::string_view version) {
 // Returns the part of a version that rangesort 1.0 stored too, and that `cp -p` preserves.
 inline std::string_view get_version_time_or_etag(std::string_view version) {
   return version.substr(0, version.find(kVersionSeparator));
+}
+
+// Returns the change time in seconds since 1970, or 0 if the version has none.
+inline int64_t get_change_unix_seconds(std::string_view version) {
+  const size_t offset = version.rfind(kVersionSeparator);
+  int64_t seconds = 0;
+  if (offset != version.find(kVersionSeparator)) {
+    std::from_chars(version.data() + offset + 1, version.data() + version.size(), seconds);
+  }
+  return seconds;
 }
 
 // Whether the file system keeps times in whole seconds. `touch` cannot set a change time, so the

@@ -48,6 +48,7 @@ void Context::set_time(int64_t now_ms) {
   for (auto& [job_id, state] : output_states_) {
     state.start_time += gap;
     if (state.first_error_time) *state.first_error_time += gap;
+    if (state.first_listing_error_time) *state.first_listing_error_time += gap;
   }
 }
 
@@ -125,7 +126,9 @@ std::optional<OutputResult> Context::poll_output_operation(
     return OutputResult{.status = make_overdue_error(state), .was_repeated = true};
   }
   if (state.in_flight || now_ < state.retry_time) return std::nullopt;
-  if (now_ - state.retry_time > kPolicy.storage_outage_gap) state.first_error_time.reset();
+  if (now_ - state.retry_time > kPolicy.storage_outage_gap) {
+    state.first_error_time = state.first_listing_error_time = std::nullopt;
+  }
   state.start_time = now_;
   state.kind = kind;
   state.in_flight = true;
@@ -186,11 +189,14 @@ void Context::handle_output_result(const std::string& job_id, OutputResult resul
   OutputState& state = output_states_.at(job_id);
   state.in_flight = false;
   const Status error = result.status.ok() ? result.input_changes.status() : result.status;
+  if (result.status.ok() && !state.has_unknown_publication) state.first_error_time.reset();
+  std::optional<Instant>& first_time =
+      result.status.ok() ? state.first_listing_error_time : state.first_error_time;
   if (absl::IsUnavailable(error) &&
-      now_ - state.first_error_time.value_or(now_) < kPolicy.storage_outage_timeout) {
+      now_ - first_time.value_or(now_) < kPolicy.storage_outage_timeout) {
     state.last_error = error;
     state.pending_listing = std::move(result.pending_listing);
-    if (!state.first_error_time) state.first_error_time = now_;
+    if (!first_time) first_time = now_;
     state.retry_time = now_ + kPolicy.output_retry_delay;
     state.has_unknown_publication |= state.kind == OutputOperation::Kind::kPublish;
     return;
@@ -199,6 +205,7 @@ void Context::handle_output_result(const std::string& job_id, OutputResult resul
                                    result.status.ok() &&
                                    result.manifest == OutputResult::Manifest::kAbsent;
   state.retry_time = now_;
+  state.first_listing_error_time.reset();
   state.result.emplace(std::move(result)).was_repeated = !state.last_error.ok();
 }
 

@@ -91,6 +91,7 @@ class Context {
     std::optional<OutputResult> result;
     Status last_error;
     std::optional<Instant> first_error_time;
+    std::optional<Instant> first_listing_error_time;  // Of a kCheck's listing of the input.
     std::optional<PendingListing> pending_listing;
   };
 

@@ -169,6 +169,9 @@ struct FailurePolicy {
   size_t max_revocations_per_range = 3;
   // Input that changes under one submission more often than this is still being written.
   uint32_t max_input_changes = 8;
+  // A write sets a file's times when it starts. One system call moves at most 2 GiB, and a mapped
+  // page is written back after 30 s, so an older file is not being written, unless that stalls.
+  Duration max_write_duration = Seconds(60);
   // How long cleanup waits for aborted reduces, which may still create a file.
   Duration abort_timeout{500};
   // S3 may complete a PUT after its sender has died, so cleanup is repeated after this delay, and

@@ -312,7 +312,9 @@ class SplitMapper {
 Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
                         const WorkerResources& resources, TaskContext& context,
                         proto::TaskResult& result) {
-  RS_RETURN_IF_ERROR(inject_fault(task.writes_no_runs() ? "digest.start" : "map.start"));
+  RS_RETURN_IF_ERROR(inject_fault(task.is_second_read()   ? "second_read.start"
+                                  : task.writes_no_runs() ? "digest.start"
+                                                          : "map.start"));
   if (task.run_record_count() == 0) {
     return make_error(StatusCode::kInvalidArgument, "run_record_count=0 in a map task");
   }

@@ -14,7 +14,7 @@ from support.fuse_mounts import mount_storage
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
-from support.open_writers import rewrite_between_maps, store_through_mapping
+from support.open_writers import rewrite_between_maps
 from support.process import wait_until
 from support.records import Job, make_records
 
@@ -64,16 +64,7 @@ def test_upload_without_unwritten_extents_is_refused(cluster, path, method):
 
 
 @mark_known_bug(50)
-def test_rewrite_through_a_mapping_on_tmpfs_gives_the_new_version(cluster, path):
-    move_to_tmpfs(cluster, path)
-    job = rewrite_between_maps(cluster, path, store_through_mapping)
-    assert path.read_bytes() == job.records.tobytes()
-    with expect_bug():
-        check_output(job, is_cleaned_up=False)
-
-
-@mark_known_bug(50)
-def test_rewrite_on_an_sshfs_server_gives_the_new_version(cluster, path):
+def test_rewrite_of_an_old_file_on_an_sshfs_server_gives_the_new_version(cluster, path):
     def rewrite_with_old_times(mapping, content):
         attributes = path.stat()
         # The client's version must not show the intermediate time.
@@ -83,7 +74,7 @@ def test_rewrite_on_an_sshfs_server_gives_the_new_version(cluster, path):
         temporary_path.rename(path)
 
     prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
-    job = rewrite_between_maps(cluster, path, rewrite_with_old_times, prefix)
+    job = rewrite_between_maps(cluster, path, rewrite_with_old_times, prefix, age_seconds=3600)
     assert path.read_bytes() == job.records.tobytes()
     with expect_bug():
         check_output(job, is_cleaned_up=False)

@@ -78,13 +78,42 @@ void JobExecution::advance_mapping() {
   }
 }
 
+// Some writers change a file without its version: see docs/storage.md. A map that has failed on its
+// input restarts or ends the job anyway.
+bool JobExecution::try_finish_second_read() {
+  if (changed_file_indexes_ || job_.job.request().prepare()) return true;
+  if (!second_read_) {
+    if (!maps_->get_input_failures().empty()) return true;
+    second_read_.emplace(job_);
+  }
+  second_read_->find_tasks()->assign_tasks();
+  if (!second_read_->is_finished()) return false;
+  changed_file_indexes_ = second_read_->get_changed_indexes();
+  second_read_.reset();
+  return true;
+}
+
 // The ranges are sought while the input is listed, since that listing rarely changes anything.
 void JobExecution::advance_sealing() {
   const proto::JobRecord& job = job_.job;
-  if (!maps_->has_read_all_splits()) return;
+  if (!maps_->has_read_all_splits() || !try_finish_second_read()) return;
   if (!seal_) seal_.emplace(job_, *maps_);
   seal_->advance();
   if (is_interrupted() || job.request().prepare() || !maps_->get_input_failures().empty()) return;
+  if (changed_file_indexes_ && !changed_file_indexes_->empty()) {
+    // The listing comes first, because it explains a file that has vanished or has a new version.
+    if (!seal_->is_confirmed()) return;
+    const uint32_t first_index = *changed_file_indexes_->begin();
+    const std::string url = proto::PinnedInputs(job).get_file(first_index).url();
+    if (job_.try_change_input(proto::create_job_error(
+            proto::ErrorCode::kInputChanged,
+            fmt::format("input changed: two reads of path={} differ at the same version", url),
+            url))) {
+      reread_files(job_.context, job, first_index,
+                   *changed_file_indexes_->rbegin() - first_index + 1);
+    }
+    return;
+  }
   if (!pending_seal_) {
     const partition::RankedRuns runs = partition::rank_runs(job);
     std::optional<proto::Plan> plan =
@@ -136,6 +165,7 @@ std::vector<Stage*> JobExecution::list_stages() {
   std::vector<Stage*> stages;
   if (sampling_) stages.push_back(&*sampling_);
   if (maps_) stages.push_back(&*maps_);
+  if (second_read_) stages.push_back(&*second_read_);
   if (rebalancing_ && rebalancing_->find_tasks() != nullptr) stages.push_back(&*rebalancing_);
   if (reduces_) stages.push_back(&*reduces_);
   if (Stage* stage = commit_.find_stage()) stages.push_back(stage);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "scheduler/jobs/input_seal.h"
@@ -73,6 +74,7 @@ class JobExecution {
  private:
   bool is_interrupted() const { return job_.error || job_.needs_restart; }
   void advance_mapping();
+  bool try_finish_second_read();
   void advance_sealing();
   void assign_tasks();
   std::vector<Stage*> list_stages();
@@ -85,6 +87,8 @@ class JobExecution {
   PlanStage planning_;
   std::optional<SampleStage> sampling_;
   std::optional<MapStage> maps_;
+  std::optional<VersionComparison> second_read_;
+  std::optional<std::set<uint32_t>> changed_file_indexes_;  // Its result.
   std::optional<InputSeal> seal_;
   std::optional<proto::Seal> pending_seal_;  // Without its input, and the ranges being sought.
   std::optional<RebalanceStage> rebalancing_;

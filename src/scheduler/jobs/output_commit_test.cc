@@ -150,6 +150,14 @@ TEST_F(OutputCommitTest, PublicationThatStaysUnavailableEndsTheJob) {
   EXPECT_EQ(get_job().error().code(), "commit_unknown");
 }
 
+TEST_F(OutputCommitTest, OutageOfTheOutputDoesNotShortenTheWaitForTheListing) {
+  run_to_check();
+  answer_operation(Kind::kCheck, {.status = absl::UnavailableError("outage")});
+  run_for(kPolicy.storage_outage_timeout);
+  answer_operation(Kind::kCheck, {.input_changes = absl::UnavailableError("slow")});
+  EXPECT_FALSE(get_job().commit_decided());
+}
+
 TEST_F(OutputCommitTest, PublicationThatHangsEndsTheJob) {
   run_to_publication();
   run_for(kPolicy.storage_outage_timeout);

@@ -1,5 +1,6 @@
 #include "scheduler/jobs/version_comparison.h"
 
+#include "base/file_version.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
@@ -12,6 +13,18 @@ VersionComparison::VersionComparison(ExecutionContext& job,
     : job_(job),
       comparisons_(plan_comparisons(modified_files)),
       tasks_(job.context, job.cluster, comparisons_.size(), create_policy()) {
+  require_tasks();
+}
+
+VersionComparison::VersionComparison(ExecutionContext& job)
+    : job_(job),
+      is_second_read_(true),
+      comparisons_(plan_second_read()),
+      tasks_(job.context, job.cluster, comparisons_.size(), create_policy()) {
+  require_tasks();
+}
+
+void VersionComparison::require_tasks() {
   for (uint32_t index = 0; index < comparisons_.size(); ++index) {
     tasks_.set_need(index, Need::kRequired);
   }
@@ -35,17 +48,38 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_comparisons(
       changed_indexes_.insert(index);
     }
   }
+  return select_extents(inputs, [this](uint32_t file_index, proto::InputFile& file) {
+    const auto version = versions_.find(file_index);
+    if (version != versions_.end()) file.set_version(version->second);
+    return version != versions_.end();
+  });
+}
+
+// Selects the files whose last change may have continued while the job read them. A range of an
+// earlier output has a checksum instead.
+std::vector<VersionComparison::Comparison> VersionComparison::plan_second_read() const {
+  const proto::JobRecord& job = job_.job;
+  const Instant min_time =
+      convert_to_instant(job.submit_unix_ms() + job.stopped_ms()) - kPolicy.max_write_duration;
+  return select_extents(proto::PinnedInputs(job), [&](uint32_t, const proto::InputFile& file) {
+    const int64_t seconds = get_change_unix_seconds(file.version());
+    return seconds > 0 && convert_to_instant(1000 * seconds) >= min_time &&
+           file.sorted_output_url().empty();
+  });
+}
+
+std::vector<VersionComparison::Comparison> VersionComparison::select_extents(
+    const proto::PinnedInputs& inputs,
+    const std::function<bool(uint32_t, proto::InputFile&)>& select_file) const {
   std::vector<Comparison> comparisons;
   for (const proto::Split& split : job_.job.splits()) {
     std::vector<uint32_t> file_indexes;
     partition::Extents extents = partition::get_split_extents(inputs, split, &file_indexes);
     Comparison comparison{&split};
     for (int index = 0; index < extents.size(); ++index) {
-      const auto version = versions_.find(file_indexes[index]);
-      if (version == versions_.end()) continue;
-      extents[index].mutable_file()->set_version(version->second);
+      if (!select_file(file_indexes[index], *extents[index].mutable_file())) continue;
       *comparison.extents.Add() = std::move(extents[index]);
-      comparison.file_indexes.push_back(version->first);
+      comparison.file_indexes.push_back(file_indexes[index]);
       comparison.extent_indexes.push_back(index);
     }
     if (!comparison.extents.empty()) comparisons.push_back(std::move(comparison));
@@ -70,9 +104,11 @@ TaskSet::Policy VersionComparison::create_policy() {
                 const Comparison& comparison = comparisons_[task.attempt().index()];
                 *task.mutable_map() = job_.create_map_task(*comparison.split, comparison.extents);
                 task.mutable_map()->set_writes_no_runs(true);
+                task.mutable_map()->set_is_second_read(is_second_read_);
               },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
+                if (is_second_read_ && !is_backup) return;
                 job_.statistics.record_start(attempt, /*is_rerun=*/true, is_backup);
                 attempt.repeated_bytes = get_size_bytes(attempt.identity.index());
               },

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -16,6 +17,9 @@ namespace rangesort::scheduler {
 class VersionComparison final : public Stage {
  public:
   VersionComparison(ExecutionContext& job, const std::vector<proto::InputFile>& modified_files);
+  // The second read before the seal: compares the recently changed files at their pinned versions.
+  // It does not count as repeated work.
+  explicit VersionComparison(ExecutionContext& job);
 
   TaskSet* find_tasks() override { return &tasks_; }
   void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
@@ -23,7 +27,8 @@ class VersionComparison final : public Stage {
                       bool is_final) override;
 
   bool is_finished() const { return tasks_.get_required_count() == 0; }
-  // Requires: is_finished().
+  // These two require is_finished().
+  const std::set<uint32_t>& get_changed_indexes() const { return changed_indexes_; }
   void fill_results(proto::LateFiles& late_files, proto::CommitDecision& decision) const;
 
  private:
@@ -36,10 +41,17 @@ class VersionComparison final : public Stage {
   };
 
   std::vector<Comparison> plan_comparisons(const std::vector<proto::InputFile>& modified_files);
+  std::vector<Comparison> plan_second_read() const;
+  // `select_file` returns whether to compare a file, and may set its version.
+  std::vector<Comparison> select_extents(
+      const proto::PinnedInputs& inputs,
+      const std::function<bool(uint32_t file_index, proto::InputFile&)>& select_file) const;
+  void require_tasks();
   TaskSet::Policy create_policy();
   uint64_t get_size_bytes(uint32_t index) const;
 
   ExecutionContext& job_;
+  const bool is_second_read_ = false;
   std::map<uint32_t, std::string> versions_;  // By file index.
   std::set<uint32_t> changed_indexes_;
   const std::vector<Comparison> comparisons_;
