@@ -590,7 +590,10 @@ verify_outputs() {
     elif run_with_retries verify "$url" "${client_options[@]}" "${options[@]}"; then
       echo "$reply" >&2
     else
-      report_problem "$?" "output=$url is not verified. $reply"
+      local exit_status=$? message="output=$url is not verified. $reply"
+      has_output "$url" || ! has_reason no_manifest || exit_with_error "$EXIT_UNKNOWN" \
+        "output=$url is no longer visible on this host: check its mount, and repeat this command"
+      report_problem "$exit_status" "$message"
     fi
   done
 }

@@ -20,6 +20,8 @@ The model tester "window" found that the first version took any directory with r
 
 The model tester "core2" (find 14) showed that the late job of another night excludes nights up to two windows away, which were not checked. They are now, for up to six more dry runs. The test has that case as `output_before_the_window`.
 
+Its find 15 was status 2 if the host lost the mount during the job. An output that has vanished by its verification now ends the command with status 3 (`test_host_that_loses_the_outputs_after_the_job_reports_an_unknown_outcome`). With `RANGESORT_NIGHTLY_VERIFY=none`, the other nights' checks still give status 4.
+
 ## Cost
 
 One dry run for each other night without an output: usually three.

@@ -7,6 +7,7 @@ import pytest
 import xxhash
 
 from support.checker import read_manifest
+from support.cluster import BINARY
 from support.namespace import Namespace
 from support.nightly import SCRIPT, SEARCH_PATH, Nights, get_nightly_arguments, run_nightly
 from support.process import TIMEOUT_SECONDS
@@ -615,3 +616,15 @@ def test_host_without_the_mount_of_the_outputs_starts_no_job(cluster, nights, hi
         timeout=TIMEOUT_SECONDS)
     assert nights.list_outputs() == expected_outputs
     assert result.returncode == 2 and "not on this host" in result.stderr
+
+
+def test_host_that_loses_the_outputs_after_the_job_reports_an_unknown_outcome(cluster, nights):
+    directory, outputs = cluster.directory / "bin", nights.storage.root / "sorted"
+    directory.mkdir()
+    (directory / "rangesort").write_text(
+        f'#!/bin/sh\n[ "$1" != verify ] || mv {outputs} {outputs}.absent\nexec {BINARY} "$@"\n')
+    (directory / "rangesort").chmod(0o755)
+    result = nights.sort_day(DAYS[0], expected_status=3, PATH=f"{directory}:{SEARCH_PATH}")
+    assert "is no longer visible" in result.stderr
+    outputs.with_suffix(".absent").rename(outputs)
+    nights.sort_day(DAYS[0])
