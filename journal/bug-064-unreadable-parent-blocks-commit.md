@@ -20,6 +20,8 @@ The output's parent directory was writable but not readable. The first command f
 
 Only a listing of the input for the seal may hang without limit, because no size predicts its duration. Its job can be [cancelled](bug-176-hung-mount-at-the-seal.md) or suspended. A job with `commit_unknown` cannot be cancelled, since its output may be visible, but it blocks no other job.
 
+A replaced leader that waited for the output's mount created a cancelled job's staging directory again (model tester "core2", find 16). No leader now creates one while its log is unwritable (`StagingDirectoryIsNotCreatedWhileTheLogIsUnwritable`).
+
 ## Cost
 
 A job no longer waits over 15 minutes for an absent mount; its command must then be repeated.

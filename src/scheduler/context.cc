@@ -126,6 +126,8 @@ std::optional<OutputResult> Context::poll_output_operation(
     return OutputResult{.status = make_overdue_error(state), .was_repeated = true};
   }
   if (state.in_flight || now_ < state.retry_time) return std::nullopt;
+  // A successor may have ended the job, and deleted its staging directory.
+  if (kind == OutputOperation::Kind::kPrepare && is_log_blocked()) return std::nullopt;
   if (now_ - state.retry_time > kPolicy.storage_outage_gap) {
     state.first_error_time = state.first_listing_error_time = std::nullopt;
   }

@@ -158,6 +158,17 @@ TEST_F(OutputCommitTest, OutageOfTheOutputDoesNotShortenTheWaitForTheListing) {
   EXPECT_FALSE(get_job().commit_decided());
 }
 
+TEST_F(OutputCommitTest, StagingDirectoryIsNotCreatedWhileTheLogIsUnwritable) {
+  start_epoch();
+  set_log_blocked(true);
+  report_log_error();
+  answer_operation(Kind::kPrepare, {.status = absl::UnavailableError("outage")});
+  run_for(2 * kPolicy.output_retry_delay);
+  ASSERT_FALSE(operation.has_value());
+  set_log_blocked(false);
+  answer_operation(Kind::kPrepare);
+}
+
 TEST_F(OutputCommitTest, PublicationThatHangsEndsTheJob) {
   run_to_publication();
   run_for(kPolicy.storage_outage_timeout);

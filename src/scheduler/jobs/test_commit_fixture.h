@@ -237,6 +237,8 @@ class CommitFixture : public testing::Test {
     if (scheduler_) apply_effects();
   }
 
+  void report_log_error() { scheduler_->handle_log_error(absl::UnavailableError("outage")); }
+
   // Returns whether the job is cancelled then.
   bool try_cancel_job() {
     proto::ClientRequest request;
