@@ -1,8 +1,6 @@
 # Bug 90: one failed scratch disk of several fails the job
 
-State: open
-
-Known issue: If every worker has the same failed disk among its `--scratch` directories, a job with compressed input fails with `scratch_failed`. Restart the workers without that directory, and repeat the command.
+State: fixed
 
 Found by the model tester "datapath" (find 1), on 2b3457f.
 
@@ -16,8 +14,14 @@ One disk of four was read-only. Every attempt to map a stream failed. With raw i
 
 ## Fix
 
-Not attempted yet.
+`choose_directory` skips a directory that `access` does not find writable, so a read-only or absent disk costs no attempt. After a write error other than a lack of space, a directory is the last choice for six hours. A shorter time would let a long stream fail on it repeatedly.
+
+A write is not repeated within its attempt, because the sorted records are consumed. So each disk that fails only while it is written costs one attempt, and three such disks on a sole worker can still fail one command. Its repetition avoids them.
+
+## Cost
+
+Three more system calls for each run file. After one transient error, a worker writes to its other disks for six hours, as far as they have space.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_job_survives_one_failed_scratch_directory_of_four`. It has one worker and one stream, and does not count the failed attempts of raw input.
+In `tests/faults/test_scratch_disks.py`, `test_job_survives_one_failed_scratch_directory_of_four` ended with `scratch_failed` before, and `test_disk_with_a_write_error_gets_no_further_run` found runs on both disks. The original script passes.

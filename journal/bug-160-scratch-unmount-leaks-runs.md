@@ -1,8 +1,6 @@
 # Bug 160: a short absence of the scratch mount leaks every run
 
-State: open
-
-Known issue: If a worker's scratch mount is briefly absent while it opens its runs, it forgets them but their files stay, and later jobs can fail with `scratch_exhausted`. Restart the worker once the mount is back.
+State: fixed
 
 Found by the model tester "core" (find 3), on 2b3457f.
 
@@ -16,8 +14,14 @@ Found by the model tester "core" (find 3), on 2b3457f.
 
 ## Fix
 
-Not attempted yet.
+A worker remembers each file that it could not unlink, and tries again every second. `ENOENT` ends that only while the path leads to the locked subdirectory. This also covers a disk that was read-only for some time.
+
+`unlinkat` on the subdirectory's descriptor was rejected, because it does not help on a read-only disk.
+
+## Cost
+
+None without a failed deletion. Runs that could not be opened during the absence are still recomputed.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_runs_are_deleted_with_their_job_after_an_absence_of_the_scratch_mount`. It checks the leaked files, not the repeated maps or the later shortage.
+In `tests/faults/test_scratch_disks.py`, the runs remained before in `test_runs_are_deleted_with_their_job_after_an_absence_of_the_scratch_mount` and `test_runs_are_deleted_once_their_disk_is_writable_again`. The original script passes.

@@ -1,8 +1,6 @@
 # Bug 166: a running worker never uses a replaced scratch disk
 
-State: open
-
-Known issue: After a scratch disk is replaced at the same path, every map on its running worker fails. Restart the worker.
+State: fixed
 
 Found by the model tester "core" (find 9), on 2b3457f.
 
@@ -16,8 +14,12 @@ Each later job failed with `scratch_failed` and `ENOENT`.
 
 ## Fix
 
-Not attempted yet.
+Before each file, the worker checks that the path still leads to its locked subdirectory, and otherwise locks a new one. While the mount is absent it does not: runs beneath the mount point would fill another disk, and be hidden by the next mount.
+
+## Cost
+
+See [bug 90](bug-090-one-failed-scratch-directory.md).
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_running_worker_uses_a_scratch_disk_that_was_replaced`. It covers the whole find.
+`test_running_worker_uses_a_scratch_disk_that_was_replaced` in `tests/faults/test_scratch_disks.py` ended with `scratch_failed` before. The test of bug 160 checks that nothing is written beneath an absent mount. The original script passes.

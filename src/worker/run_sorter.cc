@@ -176,10 +176,12 @@ Result<SortedFile> RunSorter::write_file(const run::RunPlan& plan, const run::Ru
     options.on_growth = [&](uint64_t file_bytes) { return scratch.extend_file(file, file_bytes); };
   }
   MonitoredSource monitored_source(source, options_);
-  RS_ASSIGN_OR_RETURN(
-      run::RunSummary written,
-      attach_failure_cause(run::write_run(plan, options, monitored_source), ErrorSource::kScratch));
-  return SortedFile{std::move(file), std::move(written)};
+  Result<run::RunSummary> written = run::write_run(plan, options, monitored_source);
+  if (!written.ok()) {
+    scratch.record_write_error(written.status());
+    return attach_failure_cause(written.status(), ErrorSource::kScratch);
+  }
+  return SortedFile{std::move(file), *std::move(written)};
 }
 
 }  // namespace rangesort::worker

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -12,13 +13,17 @@
 #include <filesystem>
 #include <map>
 #include <regex>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "base/logging.h"
 #include "base/page_cache.h"
 #include "base/path_owners.h"
 #include "base/random_id.h"
+#include "storage/known_mounts.h"
 #include "storage/posix_files.h"
 #include "storage/url.h"
 #include "worker/process_info.h"
@@ -27,6 +32,8 @@ namespace rangesort::worker {
 namespace {
 
 constexpr std::string_view kSubdirectoryPrefix = "rangesort-worker-";
+// Each new use of a failed disk costs an attempt, so this exceeds the duration of a long map.
+constexpr std::chrono::hours kWriteErrorPenalty(6);
 
 struct OwnedFile {
   std::string path;
@@ -132,19 +139,23 @@ std::map<dev_t, uint64_t> get_available_bytes_by_device(const std::vector<std::s
 
 }  // namespace
 
-ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, std::atomic<uint64_t>& used_bytes)
-    : path_(std::move(path)), size_bytes_(size_bytes), used_bytes_(used_bytes) {
-  used_bytes_ += size_bytes_;
+ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, ScratchSpace& space)
+    : path_(std::move(path)), size_bytes_(size_bytes), space_(space) {
+  space_.used_bytes_ += size_bytes_;
 }
 
 ScratchFile::ScratchFile(ScratchFile&& other) noexcept
     : path_(std::exchange(other.path_, {})),
       size_bytes_(std::exchange(other.size_bytes_, 0)),
-      used_bytes_(other.used_bytes_) {}
+      space_(other.space_) {}
 
 ScratchFile::~ScratchFile() {
-  if (!path_.empty()) ::unlink(path_.c_str());
-  used_bytes_ -= size_bytes_;
+  // ENOENT may mean that the disk is unmounted.
+  if (!path_.empty() && ::unlink(path_.c_str()) != 0) {
+    const MutexLock lock(&space_.undeleted_mutex_);
+    space_.undeleted_paths_.push_back(std::move(path_));
+  }
+  space_.used_bytes_ -= size_bytes_;
 }
 
 Status ScratchFile::rename_to_run(uint64_t run_set_id, uint64_t run_name, uint64_t size_bytes) {
@@ -154,7 +165,7 @@ Status ScratchFile::rename_to_run(uint64_t run_set_id, uint64_t run_name, uint64
     return make_errno_error(errno, "rename", path_);
   }
   path_ = std::move(run_path);
-  used_bytes_ -= std::exchange(size_bytes_, size_bytes) - size_bytes;
+  space_.used_bytes_ -= std::exchange(size_bytes_, size_bytes) - size_bytes;
   return absl::OkStatus();
 }
 
@@ -170,6 +181,7 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
     }
     space->root_paths_.push_back(root_path);
     RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_subdirectory(root_path));
+    storage::check_mount(root_path).IgnoreError();  // Makes the mount known.
   }
   space->probe_path_ = storage::join_url(space->directories_.at(0).path, "worker_id");
   RS_ASSIGN_OR_RETURN(space->worker_id_, load_worker_id(space->directories_.at(0).path));
@@ -205,7 +217,7 @@ std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
   Status ignored_error;  // A run that is not found is recomputed.
   for (const LockedDirectory& directory : directories_) {
     for (const OwnedFile& owned : list_owned_files(directory.path, ignored_error)) {
-      ScratchFile file(owned.path, owned.size_bytes, used_bytes_);
+      ScratchFile file(owned.path, owned.size_bytes, *this);
       if (!owned.is_run) continue;
       runs.push_back({owned.run_set_id, owned.run_name, owned.modification_time, std::move(file)});
     }
@@ -214,26 +226,63 @@ std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
   return runs;
 }
 
-size_t ScratchSpace::choose_directory(uint64_t max_bytes) {
-  std::vector<uint64_t> available_bytes(root_paths_.size());
+Status ScratchSpace::ensure_writable_directory(size_t index) {
+  LockedDirectory& directory = directories_[index];
+  struct stat attributes {};
+  const Status location = check_directory_path(directory.lock, directory.path);
+  if (!location.ok()) {
+    // Runs beneath the mount point would fill another disk, and be hidden by the next mount.
+    Status cause = storage::explain_by_absent_mount(directory.path, location);
+    if (absl::IsUnavailable(cause)) return cause;
+  }
+  if (!location.ok() || ::fstat(directory.lock.get(), &attributes) != 0 ||
+      attributes.st_nlink == 0) {
+    RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));
+    if (index == 0) load_worker_id(directory.path).IgnoreError();  // For probe_disk.
+  }
+  if (::access(directory.path.c_str(), W_OK) == 0) return absl::OkStatus();
+  return make_errno_error(errno, "access", directory.path);
+}
+
+Result<size_t> ScratchSpace::choose_directory(uint64_t max_bytes) {
+  const auto now = std::chrono::steady_clock::now();
+  Status first_error;
+  // Whether the file fits, the age of the last write error, and the space.
+  using Rank = std::tuple<bool, std::chrono::steady_clock::duration, uint64_t>;
+  std::optional<std::pair<Rank, size_t>> best;
   for (size_t count = 0; count < root_paths_.size(); ++count) {
     const size_t index = next_directory_index_++ % root_paths_.size();
-    available_bytes[index] = get_available_bytes(root_paths_[index]);
-    if (available_bytes[index] >= max_bytes) return index;
+    const Status status = ensure_writable_directory(index);
+    if (std::exchange(directories_[index].is_writable, status.ok()) && !status.ok()) {
+      log_warning("scratch_directory_skipped: {}", get_message(status));
+    }
+    first_error.Update(status);
+    if (!status.ok()) continue;
+    const uint64_t available_bytes = get_available_bytes(root_paths_[index]);
+    const auto avoided_until = std::max(directories_[index].avoided_until, now);
+    if (available_bytes >= max_bytes && avoided_until == now) return index;
+    const Rank rank = {available_bytes >= max_bytes, now - avoided_until, available_bytes};
+    if (!best || rank > best->first) best = {rank, index};
   }
-  return std::ranges::max_element(available_bytes) - available_bytes.begin();
+  if (!best) return first_error;
+  return best->second;
 }
 
 Result<ScratchFile> ScratchSpace::create_file(uint64_t max_bytes) {
   const MutexLock lock(&mutex_);
-  const size_t index = choose_directory(max_bytes);
-  LockedDirectory& directory = directories_[index];
-  struct stat attributes {};
-  if (::fstat(directory.lock.get(), &attributes) != 0 || attributes.st_nlink == 0) {
-    RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));  // It was deleted.
+  RS_ASSIGN_OR_RETURN(const size_t index, choose_directory(max_bytes));
+  return ScratchFile(storage::join_url(directories_[index].path, generate_random_id() + ".tmp"), 0,
+                     *this);
+}
+
+void ScratchSpace::record_write_error(const Status& error) {
+  const std::string path = get_attached_path(error);
+  if (path.empty() || absl::IsResourceExhausted(error)) return;
+  const MutexLock lock(&mutex_);
+  for (LockedDirectory& directory : directories_) {
+    if (directory.path != storage::get_parent_url(path)) continue;
+    directory.avoided_until = std::chrono::steady_clock::now() + kWriteErrorPenalty;
   }
-  return ScratchFile(storage::join_url(directory.path, generate_random_id() + ".tmp"), 0,
-                     used_bytes_);
 }
 
 bool ScratchSpace::try_reserve_bytes(ScratchFile& file, uint64_t size_bytes) {
@@ -281,6 +330,30 @@ Status ScratchSpace::delete_all_files() {
     first_error.Update(delete_files_before(directory.path, TimePoint::max()));
   }
   return first_error;
+}
+
+void ScratchSpace::retry_deletions() {
+  std::vector<std::string> paths;
+  if (const MutexLock lock(&undeleted_mutex_); !undeleted_paths_.empty()) {
+    paths.swap(undeleted_paths_);
+  } else {
+    return;
+  }
+  std::set<std::string> absent_directory_paths;
+  {
+    const MutexLock lock(&mutex_);
+    for (const LockedDirectory& directory : directories_) {
+      if (!check_directory_path(directory.lock, directory.path).ok()) {
+        absent_directory_paths.insert(directory.path);
+      }
+    }
+  }
+  std::erase_if(paths, [&](const std::string& path) {
+    return !absent_directory_paths.contains(std::string(storage::get_parent_url(path))) &&
+           (::unlink(path.c_str()) == 0 || errno == ENOENT);
+  });
+  const MutexLock lock(&undeleted_mutex_);
+  undeleted_paths_.insert(undeleted_paths_.end(), paths.begin(), paths.end());
 }
 
 void ScratchSpace::measure_capacity() {

@@ -19,7 +19,10 @@
 
 namespace rangesort::worker {
 
-// Owns a path in scratch and its share of the size limit. Destruction deletes the file.
+class ScratchSpace;
+
+// Owns a path in scratch and its share of the size limit. Destruction deletes the file, or leaves
+// that to ScratchSpace::retry_deletions.
 class ScratchFile {
  public:
   ScratchFile(ScratchFile&& other) noexcept;
@@ -37,11 +40,11 @@ class ScratchFile {
 
  private:
   friend class ScratchSpace;
-  ScratchFile(std::string path, uint64_t size_bytes, std::atomic<uint64_t>& used_bytes);
+  ScratchFile(std::string path, uint64_t size_bytes, ScratchSpace& space);
 
   std::string path_;
   uint64_t size_bytes_;
-  std::atomic<uint64_t>& used_bytes_;
+  ScratchSpace& space_;
 };
 
 // Thread-safe. Must outlive its files.
@@ -71,9 +74,12 @@ class ScratchSpace {
   std::vector<RecoveredRun> recover_files();
 
   // Returns an unused temporary path for at most `max_bytes`, and reserves nothing. Chooses
-  // round-robin among the directories with that much space. If none has it, the file may still
-  // compress into the largest.
+  // round-robin among the writable directories with that much space, and one with a recent write
+  // error last. If none has the space, the file may still compress into the largest.
   Result<ScratchFile> create_file(uint64_t max_bytes);
+
+  // Call it with the error of a write. It counts against the directory of its attached path.
+  void record_write_error(const Status& error);
 
   // Reserves `size_bytes` for `file` if both its file system and the limit have space for them.
   bool try_reserve_bytes(ScratchFile& file, uint64_t size_bytes);
@@ -90,6 +96,9 @@ class ScratchSpace {
   // if any may remain.
   Status delete_all_files();
 
+  // Deletes the files whose deletion failed, as it does while a disk is read-only or unmounted.
+  void retry_deletions();
+
   // Asks the file systems for the value that get_free_bytes is based on.
   void measure_capacity();
 
@@ -101,14 +110,20 @@ class ScratchSpace {
   uint64_t get_used_bytes() const { return used_bytes_; }
 
  private:
+  friend class ScratchFile;
+
   struct LockedDirectory {
     std::string path;
     FileDescriptor lock;
+    bool is_writable = true;  // At the last check.
+    std::chrono::steady_clock::time_point avoided_until{};
   };
 
   ScratchSpace() = default;
   static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
-  size_t choose_directory(uint64_t max_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Locks a new subdirectory if the present one was deleted or its disk was replaced.
+  Status ensure_writable_directory(size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Result<size_t> choose_directory(uint64_t max_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::vector<std::string> root_paths_;
   uint64_t limit_bytes_ = 0;
@@ -121,6 +136,9 @@ class ScratchSpace {
   Mutex mutex_;  // Held during file system calls, so nothing that a heartbeat needs may take it.
   std::vector<LockedDirectory> directories_ ABSL_GUARDED_BY(mutex_);  // One for each root path.
   size_t next_directory_index_ ABSL_GUARDED_BY(mutex_) = 0;
+
+  Mutex undeleted_mutex_;  // Not held during file system calls.
+  std::vector<std::string> undeleted_paths_ ABSL_GUARDED_BY(undeleted_mutex_);
 };
 
 }  // namespace rangesort::worker

@@ -183,6 +183,7 @@ void WorkerService::maintain_scratch() {
   if (++maintenance_count_ % kPeriodsPerDirectoryScan == 0) {
     scratch_->delete_abandoned_files(cutoff).IgnoreError();
   }
+  scratch_->retry_deletions();
   scratch_->measure_capacity();
   scratch_->probe_disk();
   probe_time_ = std::chrono::steady_clock::now();

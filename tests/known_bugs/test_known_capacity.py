@@ -10,7 +10,6 @@ import numpy as np
 from support.checker import check_output
 from support.compressors import compress_gzip, compress_zstd
 from support.known_bug import expect_bug, mark_known_bug
-from support.namespace import Namespace
 from support.process import wait_until
 from support.records import Job, create_job, make_random_records
 
@@ -52,25 +51,6 @@ def damage_run(worker):
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
     path.write_bytes(content)
-
-
-@mark_known_bug(90)
-def test_job_survives_one_failed_scratch_directory_of_four(cluster):
-    records = make_random_records(400_000)
-    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
-    namespace = cluster.enter_context(Namespace("mount"))
-    disks = [cluster.directory / f"disk-{index}" for index in range(3)]
-    for disk in disks:
-        namespace.mount_tmpfs(disk, 100_000_000)
-    cluster.start(1, *(part for disk in disks for part in ("--scratch", disk)),
-                  prefix=namespace.prefix)
-    namespace.run_command("mount", "-o", "remount,ro,bind", disks[1])
-    job = Job(cluster.storage, records, key=KEY)
-    status = cluster.run_job(job, expected_status=None)
-    assert "EROFS" in cluster.read_logs()
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
 
 
 @mark_known_bug(91)

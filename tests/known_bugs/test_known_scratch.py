@@ -5,13 +5,10 @@ import contextlib
 from support.checker import check_output
 from support.compressors import compress_gzip
 from support.known_bug import expect_bug, mark_known_bug
-from support.namespace import Namespace
 from support.process import wait_until
 from support.records import Job, make_random_records
 from test_known_capacity import (KEY, check_success_without_shortage, create_random_job,
                                  drain_worker, prepare_job)
-
-DISK_BYTES = 100_000_000
 
 
 def wait_for_unused_scratch(cluster, worker):
@@ -44,28 +41,6 @@ def test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_sc
         assert status["maps"]["reruns"] == 0
 
 
-@mark_known_bug(160)
-def test_runs_are_deleted_with_their_job_after_an_absence_of_the_scratch_mount(cluster):
-    namespace = cluster.enter_context(Namespace("mount"))
-    disk, mount_point = cluster.directory / "disk", cluster.directory / "mount"
-    disk.mkdir()
-    mount_point.mkdir()
-    namespace.run_command("mount", "--bind", disk, mount_point)
-    [worker] = cluster.start(1, scratch_directory=mount_point, prefix=namespace.prefix)
-    job = create_random_job(cluster, 10_000)
-    prepare_job(cluster, job)
-    assert list(disk.glob("*/*.run"))
-    namespace.run_command("umount", "--lazy", mount_point)
-    cluster.run_client("submit", *job.get_options(), "--prepare", expected_status=None)
-    wait_for_unused_scratch(cluster, worker)
-    namespace.run_command("mount", "--bind", disk, mount_point)
-    cluster.run_job(job)
-    check_output(job)
-    wait_for_unused_scratch(cluster, worker)
-    with expect_bug():
-        assert list(disk.glob("*/*.run")) == []
-
-
 @mark_known_bug(161)
 def test_runs_of_a_failed_urgent_job_do_not_fail_the_job_that_it_suspended(cluster):
     cluster.start_coordinator()
@@ -95,18 +70,3 @@ def test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job(cl
         wait_until(lambda: not survivor.list_run_files(), "no run remains", timeout_seconds=3)
     with expect_bug():
         assert survivor.list_run_files() == []
-
-
-@mark_known_bug(166)
-def test_running_worker_uses_a_scratch_disk_that_was_replaced(cluster):
-    namespace = cluster.enter_context(Namespace("mount"))
-    disk = cluster.directory / "disk"
-    namespace.mount_tmpfs(disk, DISK_BYTES)
-    cluster.start(1, scratch_directory=disk, prefix=namespace.prefix)
-    namespace.run_command("umount", "--lazy", disk)
-    namespace.run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", disk)
-    job = create_random_job(cluster, 10_000)
-    status = cluster.run_job(job, expected_status=None)
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
