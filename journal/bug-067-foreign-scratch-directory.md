@@ -18,6 +18,8 @@ One rule, `check_path_owners`: no component of a path, or of its target, may be 
 
 Rejected: requiring that the service user owns each directory. Mounts that map owners, and container volumes, would be refused. In a directory that others can write and that is not sticky, they can replace any entry, so no check of owners helps there.
 
+The model tester "limits2" showed that a coordinator refused its own state in a sticky directory of a mount that maps owners. Before a refusal, the check now creates a file there, and accepts that file's owner. Its test failed before.
+
 ## Cost
 
 A few `stat` calls at start-up. `sudo rangesort sort` below the calling user's directory in `/tmp` is now refused.

@@ -16,6 +16,8 @@ Found by the model tester "connectors" (find 19), on 2b3457f.
 
 Quotes in a section's name are removed, and `credential_process` keeps its whole value, as in botocore. Other values still lose a trailing comment, which 1.2 accepted.
 
+The first version lost a profile with an apostrophe in its name, as the model tester "limits2" showed. A section now matches with or without its quotes; the tester's script failed before and passes.
+
 ## Cost
 
 A `; comment` after `credential_process` is now part of the command. A `# comment` still works, since a shell runs it.

@@ -1,6 +1,7 @@
 #include "storage/aws_environment.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -36,9 +37,9 @@ Result<AwsEnvironment::Profile> read_section(const std::string& path,
     const size_t separator = line.find_first_of("=:");
     if (absl::ConsumePrefix(&line, "[")) {
       std::string name(line.substr(0, line.find(']')));
-      std::erase_if(name, [](char character) { return character == '"' || character == '\''; });
       absl::RemoveExtraAsciiWhitespace(&name);
-      is_in_section = name == section_name;
+      is_in_section = name == section_name ||
+                      absl::StrReplaceAll(name, {{"'", ""}, {"\"", ""}}) == section_name;
     } else if (is_in_section && separator != absl::string_view::npos &&
                line.find_first_of("#;") > 0) {
       const std::string name = absl::AsciiStrToLower(strip_whitespace(line.substr(0, separator)));

@@ -114,5 +114,16 @@ TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {
   std::filesystem::remove(path);
 }
 
+TEST(S3SettingsTest, ReadsProfileWhoseNameHasAnApostrophe) {
+  const std::string path = testing::TempDir() + generate_random_id();
+  std::ofstream(path) << "[o'brien]\naws_access_key_id=id\naws_secret_access_key=secret\n";
+  const Environment environment = {{"AWS_SHARED_CREDENTIALS_FILE", path},
+                                   {"AWS_EC2_METADATA_DISABLED", "true"},
+                                   {"AWS_PROFILE", "o'brien"}};
+  EXPECT_EQ(load_credentials(*read_settings(environment)).value()->get_credentials(),
+            (S3Credentials{"id", "secret", ""}));
+  std::filesystem::remove(path);
+}
+
 }  // namespace
 }  // namespace rangesort::storage

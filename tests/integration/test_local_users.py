@@ -2,6 +2,7 @@
 
 import os
 import stat
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -75,6 +76,20 @@ def test_mounted_volume_of_another_user_in_a_shared_directory_is_accepted(cluste
                           volume_path)
     cluster.prefix = namespace.prefix
     assert start_command(cluster, "worker", volume_path).is_running()
+
+
+@requires_root
+def test_own_state_is_accepted_in_a_shared_directory_of_a_mount_that_maps_owners(cluster):
+    shared_path = create_directory(cluster.directory / "shared", 0o1777)
+    state_path = create_directory(shared_path / "state", 0o777, OTHER_USER_ID)
+    mount = cluster.enter_context(subprocess.Popen(
+        ["unshare", "--mount", "bindfs", "-f", f"--create-for-user={OTHER_USER_ID}", shared_path,
+         shared_path]))
+    cluster.callback(mount.kill)
+    wait_until(lambda: Path(f"/proc/{mount.pid}/root{shared_path}").stat().st_dev
+               != shared_path.stat().st_dev, "bindfs is mounted")
+    cluster.prefix = ("nsenter", f"--target={mount.pid}", "--mount")
+    assert start_command(cluster, "coordinator", state_path).is_running()
 
 
 def test_runs_are_private_in_a_directory_that_is_not(cluster):
