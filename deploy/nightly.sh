@@ -619,7 +619,7 @@ is_sorted_from() {
 # Usage: find_other_night input|output|sorted_input. Whether another night of the window has input
 # files, an output, or an output that was sorted from its input. Sets `found_urls`.
 find_other_night() {
-  # An absent mount is no evidence, and must not delay tonight's job.
+  # An absent mount ends the search, because each probe would delay tonight's job by its timeout.
   local offset padding input url is_other_night=true has_awaited_mount=true
   # From 28 days on, a night has tonight's day directory in both forms.
   local max_offset=$((window_days < 28 ? window_days : 27))
@@ -632,7 +632,7 @@ find_other_night() {
       found_urls="input=$input output=$url"
       case $1 in
         input) probe_input "--input=$input" "${name_options[@]}" --allow-empty=false ||
-          { (($? != EXIT_UNKNOWN)) && ! has_no_records; } ;;
+          { (($? != EXIT_UNKNOWN)) || return 1; ! has_no_records; } ;;
         output) has_output "$url" ;;
         sorted_input) is_sorted_from "$url" "$input" "$offset" ;;
       esac && return
