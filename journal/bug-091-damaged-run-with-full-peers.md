@@ -1,8 +1,6 @@
 # Bug 91: one damaged run fails the job if the other workers are full
 
-State: open
-
-Known issue: If a run is damaged while all other workers' scratch is full or failing, the job fails although the run's own worker has space. Repeat the command; if it fails again, add scratch.
+State: fixed
 
 Found by the model tester "datapath" (find 6), on 2b3457f.
 
@@ -16,8 +14,12 @@ The map failed on each full worker, and the job ended with `scratch_exhausted`. 
 
 ## Fix
 
-Not attempted yet.
+`TaskSet::record_lost_output` makes the holder the last resort for that map, as before, but does not count it among the workers that have failed at it. The limit of 16 losses of one run still ends a job on a disk that stores nothing.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_damaged_run_is_recomputed_on_its_holder_if_no_other_worker_can_store_it`. Its other workers have failing disks. Full ones are not covered.
+`test_damaged_run_is_recomputed_on_its_holder_if_no_other_worker_can_store_it` in `tests/faults/test_remaining_workers.py` ended with `scratch_failed` before. The original script, whose other workers are full, passes.

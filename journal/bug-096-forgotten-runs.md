@@ -1,8 +1,6 @@
 # Bug 96: after a loss of state, a job can neither use nor delete its own runs
 
-State: open
-
-Known issue: After the state is lost, the runs of forgotten jobs stay for 72 hours, and can fail the repeated job with `scratch_exhausted`. Stop the workers, delete the `*.run` files in their `--scratch`, and start them again.
+State: fixed
 
 Found by the model tester "history" (find H8), on 2b3457f.
 
@@ -16,8 +14,14 @@ The output had had an earlier job. After the runbook's recovery, the repeated jo
 
 ## Fix
 
-Not attempted yet.
+Once a map has found no space on any worker, the coordinator has the run sets of jobs that its state lacks deleted, and logs `unknown_runs_deleted`.
+
+Deleting them when a worker joins was rejected: a job that is submitted again may still find its runs, and the coordinator may have been started with the wrong `--state`. Leaving the preceding job out of the set's id would let a job find the runs of a released one.
+
+## Cost
+
+The repeated job maps its input again if its output had an earlier job. Without a shortage, the forgotten runs stay for their retention.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_job_fits_beside_its_own_runs_after_a_loss_of_state`. It covers an empty state, not a restored backup.
+`test_job_fits_beside_its_own_runs_after_a_loss_of_state` in `tests/faults/test_remaining_workers.py` ended with `scratch_exhausted` before. The original script passes.

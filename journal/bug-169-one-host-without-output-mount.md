@@ -1,8 +1,6 @@
 # Bug 169: one host that cannot write the output fails the job
 
-State: open
-
-Known issue: If a host with three or more workers loses its output mount or has it read-only, the job can fail with `output_unwritable` although other hosts can write; repair or stop that host and repeat the command, which keeps the finished work.
+State: fixed
 
 Found by the model tester "core" (find 2), on 2b3457f.
 
@@ -16,8 +14,12 @@ The job fails within a second, naming a path that the other hosts can write.
 
 ## Fix
 
-Not attempted, for lack of time. Counting hosts, as `MapStage` does for unreadable input, should do. A mount that is merely absent is now [unavailable](bug-007-output-beneath-mount-point.md) to a worker that knows it, which does not count towards that limit.
+Unwritable output on three workers fails a job only if they are on three hosts, or no other host has a usable worker.
+
+## Cost
+
+If no host can write, the task waits for a slot on up to two further hosts.
 
 ## Tests
 
-`test_job_outlasts_one_host_that_cannot_write_the_output` is the expected failure.
+`test_job_outlasts_one_host_that_cannot_write_the_output` in `tests/faults/test_remaining_workers.py` ended with a failed job before. The original script passes.

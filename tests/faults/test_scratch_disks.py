@@ -10,8 +10,8 @@ KEY = "0:10"
 DISK_BYTES = 100_000_000
 
 
-def create_random_job(cluster, record_count):
-    return create_job(cluster.storage, make_random_records(record_count), key=KEY)
+def create_random_job(cluster, record_count, **fields):
+    return create_job(cluster.storage, make_random_records(record_count), key=KEY, **fields)
 
 
 def prepare_job(cluster, job):

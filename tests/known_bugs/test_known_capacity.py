@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import time
 
 import numpy as np
@@ -46,39 +45,6 @@ def drain_worker(cluster, worker):
     cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
 
 
-def damage_run(worker):
-    path = max(worker.list_run_files(), key=os.path.getmtime)
-    content = bytearray(path.read_bytes())
-    content[len(content) // 2] ^= 1
-    path.write_bytes(content)
-
-
-@mark_known_bug(91)
-def test_damaged_run_is_recomputed_on_its_holder_if_no_other_worker_can_store_it(cluster):
-    [holder] = cluster.start(1)
-    job = create_random_job(cluster, 240_000)
-    prepare_job(cluster, job)
-    cluster.start(2, faults="scratch.write=eio")
-    damage_run(holder)
-    status = cluster.run_job(job, expected_status=None)
-    assert cluster.list_events(status["job_id"], "run_lost")
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
-
-
-@mark_known_bug(92)
-def test_small_worker_replaces_a_large_one_whose_disk_has_failed(cluster):
-    cluster.start(1, memory="256MiB", faults="scratch.write=eio")
-    cluster.start(1, memory="64MiB")
-    job = create_random_job(cluster, 1_000_000, file_count=1)
-    status = cluster.run_job(job, expected_status=None)
-    assert cluster.count_faults("scratch.write", "eio")
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
-
-
 @mark_known_bug(93)
 def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
     job = create_random_job(cluster, 2_000_000, file_count=1)
@@ -119,21 +85,6 @@ def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
     assert old_worker.wait_for_exit() == 0
     with expect_bug():
         assert len(new_worker.list_run_files()) == run_count > 0
-
-
-@mark_known_bug(96)
-def test_job_fits_beside_its_own_runs_after_a_loss_of_state(cluster):
-    coordinator = cluster.start_coordinator()
-    job = create_random_job(cluster, 200_000)
-    cluster.run_client("cancel", cluster.submit_job(job))
-    cluster.start(1, "--scratch-limit", "30MB")
-    prepare_job(cluster, job)
-    coordinator.kill()
-    for name in ("state", *cluster.storage.list_temporary_entries(job.output)):
-        shutil.rmtree(cluster.storage.root / name)
-    coordinator.start()
-    cluster.wait_for_workers()
-    check_success_without_shortage(cluster, job)
 
 
 @mark_known_bug(98)

@@ -7,8 +7,6 @@ import pytest
 from support.checker import read_manifest
 from support.delayed_segment import replace_segment_by_delayed_put
 from support.fuse_mounts import mount_storage
-from support.gated_job import GatedJob
-from support.hosts import make_host_name_prefix
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.nightly import Nights
@@ -40,26 +38,6 @@ def test_cache_beneath_another_mount_hides_no_file(cluster, storage):
     status = cluster.run_job(job, expected_status=None)
     with expect_bug():
         assert status.get("state") != "succeeded" or read_manifest(job)["record_count"] == 1500
-
-
-@mark_known_bug(169)
-def test_job_outlasts_one_host_that_cannot_write_the_output(cluster, storage):
-    gated = GatedJob(cluster)
-    gated.add_workers(1)
-    host = cluster.enter_context(Namespace("mount"))
-    gated.add_workers(4, prefix=make_host_name_prefix(host, "other-host"))
-    gated.run_to_gate()
-    host.run_command("mount", "--bind", "-o", "ro", storage.root, storage.root)
-    healthy_worker = cluster.workers[0]
-    healthy_worker.pause()  # Its slots stay taken, as by long reduces.
-    gated.gate.open()
-    assert "EROFS" in gated.wait_for_events("task_failed")[0]["message"]
-    wait_until(lambda: len(gated.list_events("task_failed")) > 60
-               or cluster.get_status(gated.job_id)["state"] == "failed", "the tasks are retried")
-    healthy_worker.resume()
-    status = cluster.wait_for_job(gated.job_id, expected_status=None)
-    with expect_bug():
-        assert status["state"] == "succeeded"
 
 
 def prepare_night_and_remove_file(cluster):

@@ -24,6 +24,8 @@ struct Worker {
   std::set<uint64_t> run_set_ids;  // Those of which it may hold runs.
   SessionId session_id = 0;        // 0 once lost.
   Instant join_time;               // Of its last session.
+  // The last job that was planned again because this worker's scratch was full or failing.
+  std::string scratch_failure_job_id;
   bool draining = false;
   bool was_told_to_exit = false;
   std::optional<proto::DrainResult> drain_result;

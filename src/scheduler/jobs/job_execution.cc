@@ -35,6 +35,7 @@ JobExecution::InheritedMaps JobExecution::take_maps() {
 
 void JobExecution::advance_stages() {
   if (!is_interrupted()) advance_mapping();
+  planning_.replan_after_scratch_error();
   if (is_interrupted()) return;
   for (const uint32_t range_index : commit_.advance()) {
     if (reduces_) reduces_->rerun_range(range_index);

@@ -17,6 +17,30 @@ using Failure = proto::TaskFailure;
 // placement, so maps compress even where that costs time.
 constexpr uint64_t kScratchHeadroomFactor = 2;
 
+// Deletes the run sets of jobs that the state lacks, and returns whether there were any. Such a job
+// could be submitted again, so they stay until their space is needed.
+bool try_delete_unknown_runs(ExecutionContext& job) {
+  std::set<uint64_t> known_ids;
+  for (const proto::JobRecord& other : job.context.get_state().jobs()) {
+    known_ids.insert(other.run_set_id());
+  }
+  size_t deletion_count = 0;
+  for (const Worker& worker : job.cluster.workers.get_workers()) {
+    if (!worker.is_connected()) continue;
+    std::set<uint64_t>& stored_ids = job.cluster.workers.get_worker(worker.index).run_set_ids;
+    deletion_count += std::erase_if(stored_ids, [&](uint64_t run_set_id) {
+      if (known_ids.contains(run_set_id)) return false;
+      proto::CoordinatorMessage message;
+      message.mutable_run_deletion()->set_run_set_id(run_set_id);
+      job.context.send_message(worker.session_id, std::move(message));
+      job.context.add_effect(WriteLogLine{fmt::format(
+          "unknown_runs_deleted worker_id={} run_set_id={:016x}", worker.get_id(), run_set_id)});
+      return true;
+    });
+  }
+  return deletion_count > 0;
+}
+
 }  // namespace
 
 MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures)
@@ -276,7 +300,7 @@ void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::st
   const std::string message =
       fmt::format("run_name={:016x} worker_id={}: {}", name, worker.get_id(), reason);
   job_.context.record_event(job_.job, "run_lost", message);
-  tasks_.record_failure(worker.index, index);
+  tasks_.record_lost_output(worker.index, index);
   const int accepted_count = job_.job.accepted_files_size();
   if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
   const uint32_t max_loss_count = kPolicy.max_losses_per_run;
@@ -326,6 +350,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     if (cause == Failure::INPUT_UNREADABLE) job_.cluster.health.clear_histories(proto::MAP_TASK);
     handle_input_failure(index, failure);
   } else if (cause == Failure::SCRATCH_FULL) {
+    if (try_delete_unknown_runs(job_)) return false;
     job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()), scratch_timer_);
   } else {
     return true;

@@ -8,7 +8,8 @@
 
 namespace rangesort::scheduler {
 
-std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& cluster) {
+std::vector<partition::WorkerCapacity> get_worker_capacities(
+    const Cluster& cluster, std::optional<std::string_view> job_id) {
   const auto is_usable = [](const Worker&) { return true; };
   const std::vector<bool> skips_maps =
       find_oversubscribed_workers(cluster, proto::MAP_TASK, is_usable);
@@ -16,7 +17,7 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& clus
       find_oversubscribed_workers(cluster, proto::REDUCE_TASK, is_usable);
   std::vector<partition::WorkerCapacity> capacities;
   for (const Worker& worker : cluster.workers.get_workers()) {
-    if (!is_usable_worker(cluster, worker)) continue;
+    if (!is_usable_worker(cluster, worker) || worker.scratch_failure_job_id == job_id) continue;
     capacities.push_back(
         {worker.hello.memory_bytes(), worker.hello.thread_count(), !skips_maps[worker.index],
          !skips_reduces[worker.index],
@@ -74,6 +75,18 @@ void PlanStage::report_impossible_plan(const Status& cause) {
   job_.report_shortage(std::move(error), planning_timer_);
 }
 
+// Prefers a plan for the workers whose scratch has not failed the job.
+Result<proto::PlanChange> PlanStage::create_plan_change(
+    const std::vector<partition::WorkerCapacity>& capacities) const {
+  const bool force_map_merge = job_.context.get_options().force_map_merge;
+  const auto preferred = get_worker_capacities(job_.cluster, job_.job.job_id());
+  if (!preferred.empty() && preferred.size() < capacities.size()) {
+    auto change = partition::plan_job(job_.job, job_.layout, preferred, force_map_merge);
+    if (change.ok()) return change;
+  }
+  return partition::plan_job(job_.job, job_.layout, capacities, force_map_merge);
+}
+
 void PlanStage::advance() {
   const proto::JobRecord& job = job_.job;
   const uint64_t capacity_version = job_.cluster.capacity_version;
@@ -84,8 +97,7 @@ void PlanStage::advance() {
   const std::vector<partition::WorkerCapacity> capacities = get_worker_capacities(job_.cluster);
   if (needs_workers && capacities.empty()) return;
 
-  Result<proto::PlanChange> change =
-      partition::plan_job(job, job_.layout, capacities, job_.context.get_options().force_map_merge);
+  Result<proto::PlanChange> change = create_plan_change(capacities);
   if (!change.ok()) return report_impossible_plan(change.status());
   planned_capacity_version_.reset();
   if (planning_timer_.stop_timer()) job_.shortage.clear();
@@ -129,9 +141,42 @@ void PlanStage::check_worker_memory() {
     return;
   }
   if (memory_timer_.update_elapsed_time(cluster.workers, job_.context.get_now()) < timeout) return;
-  job_.context.record_event(
-      job, "plan_discarded",
-      fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));
+  discard_plan(fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));
+}
+
+void PlanStage::replan_after_scratch_error() {
+  const proto::JobRecord& job = job_.job;
+  // A failed job keeps its accepted ranges, but a new plan does not.
+  if (!job_.error || !job.accepted_files().empty() ||
+      !(proto::has_code(*job_.error, proto::ErrorCode::kScratchFailed) ||
+        proto::has_code(*job_.error, proto::ErrorCode::kScratchExhausted))) {
+    return;
+  }
+  bool has_small_worker = false;
+  std::vector<WorkerIndex> large_indexes;
+  for (const Worker& worker : job_.cluster.workers.get_workers()) {
+    if (!is_usable_worker(job_.cluster, worker) || worker.scratch_failure_job_id == job.job_id()) {
+      continue;
+    }
+    if (has_memory_for_plan(worker, job.plan())) {
+      large_indexes.push_back(worker.index);
+    } else {
+      has_small_worker = true;
+    }
+  }
+  // Each new plan marks another worker, so their number is bounded.
+  if (!has_small_worker || large_indexes.empty()) return;
+  for (const WorkerIndex index : large_indexes) {
+    job_.cluster.workers.get_worker(index).scratch_failure_job_id = job.job_id();
+  }
+  discard_plan(fmt::format("scratch is full or failing on the workers with memory={} bytes: {}",
+                           job.plan().min_worker_memory_bytes(), job_.error->message()));
+  job_.error.reset();
+}
+
+void PlanStage::discard_plan(std::string reason) {
+  const proto::JobRecord& job = job_.job;
+  job_.context.record_event(job, "plan_discarded", std::move(reason));
   proto::LogRecord record;
   *record.mutable_request_change()->mutable_request() = job.request();
   record.mutable_request_change()->set_deadline_unix_ms(job.deadline_unix_ms());

@@ -9,8 +9,10 @@
 
 namespace rangesort::scheduler {
 
-// Returns the workers that a plan made now would count on.
-std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& cluster);
+// Returns the workers that a plan made now would count on. Given a `job_id`, leaves out those whose
+// scratch has failed that job.
+std::vector<partition::WorkerCapacity> get_worker_capacities(
+    const Cluster& cluster, std::optional<std::string_view> job_id = std::nullopt);
 
 bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 
@@ -29,9 +31,14 @@ class PlanStage {
   std::optional<proto::Plan> try_complete_plan(const partition::RankedRuns& runs);
   // Discards a plan for which only too small workers have been left for some time.
   void check_worker_memory();
+  // Withdraws the job's scratch error and discards its plan, if that leaves out smaller workers.
+  void replan_after_scratch_error();
 
  private:
   bool is_awaiting_workers();
+  Result<proto::PlanChange> create_plan_change(
+      const std::vector<partition::WorkerCapacity>& capacities) const;
+  void discard_plan(std::string reason);
   void report_impossible_plan(const Status& cause);
 
   ExecutionContext& job_;

@@ -138,6 +138,9 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
     const bool is_waiting =
         failures->second.awaits_departed_worker && can_await_departed_worker(task_index);
     rating = is_waiting ? Rating::kSuspended : Rating::kLastResort;
+  } else if (failures != failures_.end() &&
+             failures->second.workers_with_lost_output.contains(worker.index)) {
+    rating = Rating::kLastResort;
   }
   if (lacks_arena(worker, task_index)) {
     rating = can_await_larger_worker(task_index) ? Rating::kSuspended : Rating::kLastResort;
@@ -392,9 +395,11 @@ void TaskSet::handle_success(const Attempt& attempt) {
   update_queues(attempt.identity.index());
 }
 
-void TaskSet::record_failure(WorkerIndex worker_index, uint32_t task_index) {
-  failures_[task_index].workers.insert(worker_index);
-  ++failures_[task_index].count;
+void TaskSet::record_lost_output(WorkerIndex worker_index, uint32_t task_index) {
+  TaskFailures& failures = failures_[task_index];
+  failures.workers.erase(worker_index);
+  failures.workers_with_lost_output.insert(worker_index);
+  ++failures.count;
 }
 
 bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure) {
@@ -427,20 +432,37 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
     outage_message_ = failure.message();
     return now - outage_start_time_ > kPolicy.storage_outage_timeout;
   }
-  record_failure(attempt.worker_index, task_index);
+  TaskFailures& failures = failures_[task_index];
+  failures.workers.insert(attempt.worker_index);
+  ++failures.count;
   if (failure.cause() != Failure::SCRATCH_FULL && failure.cause() != Failure::SCRATCH_FAILED) {
-    TaskFailures& failures = failures_[task_index];
     if (has_succeeded) failures.workers_with_prior_success.insert(attempt.worker_index);
-    if (failures.workers_with_prior_success.size() >= kPolicy.max_task_failures) return true;
-    if (failures.workers.size() >= kPolicy.max_failed_workers) return true;
+    if (failures.workers_with_prior_success.size() >= kPolicy.max_task_failures ||
+        failures.workers.size() >= kPolicy.max_failed_workers) {
+      return failure.cause() != Failure::OUTPUT_UNWRITABLE ||
+             !needs_attempt_on_other_host(task_index);
+    }
   }
   const bool has_failed_everywhere = has_failed_on_all_workers(task_index);
   // For full scratch, the job's shortage timeout waits for a departed worker.
   const bool is_waiting = has_failed_everywhere && failure.cause() != Failure::SCRATCH_FULL &&
                           can_await_departed_worker(task_index);
-  failures_[task_index].awaits_departed_worker =
-      is_waiting && failure.cause() == Failure::INPUT_UNREADABLE;
+  failures.awaits_departed_worker = is_waiting && failure.cause() == Failure::INPUT_UNREADABLE;
   return has_failed_everywhere && !is_waiting;
+}
+
+// The workers of a host share its mounts, so their failures may have one cause.
+bool TaskSet::needs_attempt_on_other_host(uint32_t task_index) const {
+  std::set<uint32_t> host_indexes;
+  for (const WorkerIndex index : failures_.at(task_index).workers) {
+    host_indexes.insert(cluster_.workers.get_worker(index).host_index);
+  }
+  return host_indexes.size() < kPolicy.max_task_failures &&
+         std::ranges::any_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
+           return !host_indexes.contains(worker.host_index) && can_take_tasks(worker) &&
+                  !is_hung_on(worker, task_index) &&
+                  policy_.rate_worker(worker, task_index) != Rating::kUnable;
+         });
 }
 
 // Returns true if every worker has failed or hangs at this task, or has failed at each of its last

@@ -106,8 +106,9 @@ class TaskSet {
   void handle_success(const Attempt& attempt);
   void handle_loss(const Attempt& attempt) { update_queues(attempt.identity.index()); }
   bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure);
-  // Counts a failure found after an attempt succeeded.
-  void record_failure(WorkerIndex worker_index, uint32_t task_index);
+  // Counts the loss of a successful attempt's output. Its worker becomes the last resort for the
+  // task, but has not failed at it.
+  void record_lost_output(WorkerIndex worker_index, uint32_t task_index);
 
   // The last ARENA_TOO_SMALL of each task. Such a task goes to a worker with the required arena. If
   // there is none, and no worker has left recently, its next attempt is its final failure.
@@ -135,6 +136,7 @@ class TaskSet {
     uint32_t count = 0;
     std::set<WorkerIndex> workers;
     std::set<WorkerIndex> workers_with_prior_success;
+    std::set<WorkerIndex> workers_with_lost_output;
     // No present worker can read the input, so only a departed one is worth another attempt.
     bool awaits_departed_worker = false;
   };
@@ -152,6 +154,7 @@ class TaskSet {
   bool can_take_tasks(const Worker& worker) const;
   bool can_await_departed_worker(uint32_t task_index) const;
   bool can_await_larger_worker(uint32_t task_index) const;
+  bool needs_attempt_on_other_host(uint32_t task_index) const;
   bool has_failed_on_all_workers(uint32_t task_index) const;
 
   Context& context_;

@@ -1,0 +1,83 @@
+"""A job fails only after every usable worker has tried, with all the scratch that it may use."""
+
+import os
+import shutil
+
+from support.checker import check_output
+from support.gated_job import GatedJob
+from support.hosts import make_host_name_prefix
+from support.namespace import Namespace
+from support.process import wait_until
+from test_scratch_disks import create_random_job, prepare_job
+
+
+def damage_run(worker):
+    path = max(worker.list_run_files(), key=os.path.getmtime)
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def test_damaged_run_is_recomputed_on_its_holder_if_no_other_worker_can_store_it(cluster):
+    [holder] = cluster.start(1)
+    job = create_random_job(cluster, 240_000)
+    prepare_job(cluster, job)
+    cluster.start(2, faults="scratch.write=eio")
+    damage_run(holder)
+    status = cluster.run_job(job, expected_status=None)
+    assert cluster.list_events(status["job_id"], "run_lost")
+    assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+def test_small_worker_replaces_a_large_one_whose_disk_has_failed(cluster):
+    cluster.start(1, memory="256MiB", faults="scratch.write=eio")
+    cluster.start(1, memory="64MiB")
+    job = create_random_job(cluster, 600_000, file_count=1)
+    status = cluster.run_job(job, expected_status=None)
+    assert cluster.count_faults("scratch.write", "eio")
+    assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+def test_job_fits_beside_its_own_runs_after_a_loss_of_state(cluster):
+    coordinator = cluster.start_coordinator()
+    job = create_random_job(cluster, 200_000)
+    cluster.run_client("cancel", cluster.submit_job(job))
+    cluster.start(1, "--scratch-limit", "30MB")
+    prepare_job(cluster, job)
+    coordinator.kill()
+    for name in ("state", *cluster.storage.list_temporary_entries(job.output)):
+        shutil.rmtree(cluster.storage.root / name)
+    coordinator.start()
+    cluster.wait_for_workers()
+    cluster.run_job(job)
+    check_output(job)
+    assert "unknown_runs_deleted" in coordinator.read_log()
+
+
+def test_job_outlasts_one_host_that_cannot_write_the_output(cluster, storage):
+    gated = GatedJob(cluster)
+    gated.add_workers(1)
+    host = cluster.enter_context(Namespace("mount"))
+    gated.add_workers(4, prefix=make_host_name_prefix(host, "other-host"))
+    gated.run_to_gate()
+    host.run_command("mount", "--bind", "-o", "ro", storage.root, storage.root)
+    healthy_worker = cluster.workers[0]
+    healthy_worker.pause()  # Its slots stay taken, as by long reduces.
+    gated.gate.open()
+    assert "EROFS" in gated.wait_for_events("task_failed")[0]["message"]
+    wait_until(lambda: len(gated.list_events("task_failed")) > 60
+               or cluster.get_status(gated.job_id)["state"] == "failed", "the tasks are retried")
+    healthy_worker.resume()
+    status = cluster.wait_for_job(gated.job_id, expected_status=None)
+    assert status["state"] == "succeeded"
+
+
+def test_job_fails_once_the_small_worker_has_failed_too(cluster):
+    for memory in ("256MiB", "64MiB"):
+        cluster.start(1, memory=memory, faults="scratch.write=eio")
+    status = cluster.run_job(create_random_job(cluster, 600_000, file_count=1), expected_status=1)
+    assert status["error"]["code"] == "scratch_failed"
+    assert all(worker.count_faults("scratch.write") for worker in cluster.workers)
+    assert len(cluster.list_events(status["job_id"], "plan_discarded")) == 1
