@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`), or is on a file system that reports no extents, such as tmpfs, ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines. Conversely, on XFS a complete sparse copy with 4 KiB of zeros is taken for such an upload; pass `--include`.
+Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`), or is on a file system that reports no extents, such as ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines. Conversely, on XFS a complete sparse copy with 4 KiB of zeros is taken for such an upload; pass `--include`.
 
 Known from the journal (K4), and reproduced by a model on 2b3457f.
 
@@ -18,6 +18,8 @@ A file of whole records whose version does not change counted as complete.
 
 When the records of a raw POSIX file contain a page of zeros, the framing check asks for the file's extents (`FS_IOC_FIEMAP`). An unwritten extent before the end of the file makes it a bad file. `--include` accepts it. The call needs only read access, does not disturb the writer, and also finds the file of a writer that has died.
 
+tmpfs has no extents, but reports a reserved page as a hole while it counts it as allocated. There, a file with a hole and at least its size in blocks is refused. That rule was not tried on NFS 4.2 or FUSE, where the blocks of a sparse file may include metadata or parity.
+
 Rejected:
 
 - `SEEK_HOLE`. Sparse copies and compressing file systems store written zero records as holes, and an unwritten extent counts as data once it is cached. A file that was sized with `ftruncate` has the bytes and extents of a complete sparse copy, so that case stays open.
@@ -26,7 +28,7 @@ Rejected:
 The model tester "writers" found three gaps:
 
 - With a header, a wholly unwritten file of one page was sorted. That is fixed, with `test_unwritten_upload_of_one_page_with_a_header_is_refused`.
-- A store through a mapping makes a whole large folio written, so a gap of up to 2 MiB has no unwritten extent. That stays open, without a test of its own.
+- A store through a mapping makes a whole large folio written, so a gap of up to 2 MiB has no unwritten extent. That stays open, without a test of its own: like the rest of one block, it has the bytes and extents of written zeros.
 - XFS allocates beyond the end of a growing file, so a writer that seeks over zeros leaves an unwritten extent in a complete file, which 1.2 sorted. Its extents equal those of a stalled upload in segments. The refusal stays, because it names the file and its override, whereas the old result was silently wrong. It has no test, since the tests have no XFS.
 
 ## Cost
@@ -35,4 +37,4 @@ One byte is compared for each 4 KiB of input, and more while they are zeros. A s
 
 ## Tests
 
-In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. Only ext4 was tested. The original script passes. `test_upload_without_unwritten_extents_is_refused` is the expected failure.
+In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. `test_only_the_reserved_zeros_of_a_file_on_tmpfs_are_refused` got exit status 0 before the rule for tmpfs. Only ext4 and tmpfs were tested. The original script passes. `test_upload_without_unwritten_extents_is_refused` is the expected failure.

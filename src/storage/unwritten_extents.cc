@@ -3,7 +3,11 @@
 #include <fcntl.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -12,10 +16,29 @@
 #include "base/file_io.h"
 
 namespace rangesort::storage {
+namespace {
+
+// tmpfs has no extents. It reports a reserved page as a hole, and counts it as allocated.
+Result<std::optional<uint64_t>> find_reserved_hole(int descriptor, const FileInfo& file) {
+  // The hole is sought last, since a writer may fill that of a sparse file meanwhile.
+  struct stat attributes {};
+  if (::fstat(descriptor, &attributes) != 0) return make_errno_error(errno, "fstat", file.url);
+  if (attributes.st_blocks * S_BLKSIZE < attributes.st_size) return std::nullopt;
+  const off_t offset = ::lseek(descriptor, 0, SEEK_HOLE);
+  if (offset < 0) return make_errno_error(errno, "lseek", file.url);
+  if (offset >= attributes.st_size) return std::nullopt;
+  return offset;
+}
+
+}  // namespace
 
 Result<std::optional<uint64_t>> find_unwritten_offset(const FileInfo& file) {
   constexpr uint32_t kExtentCount = 128;
   RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(file.url, O_RDONLY | O_NONBLOCK));
+  if (struct statfs file_system{};
+      ::fstatfs(descriptor.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
+    return find_reserved_hole(descriptor.get(), file);
+  }
   for (uint64_t offset = 0; offset < file.size_bytes;) {
     alignas(fiemap) std::array<char, sizeof(fiemap) + kExtentCount * sizeof(fiemap_extent)> bytes{};
     auto* const request = reinterpret_cast<fiemap*>(bytes.data());

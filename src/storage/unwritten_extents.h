@@ -10,8 +10,8 @@
 namespace rangesort::storage {
 
 // Returns the offset of the first unwritten extent before the end of `file`. Returns nothing if the
-// file system does not report extents. A hole does not count, because sparse copies and compressing
-// file systems store written zeros as holes.
+// file system reports no extents and is not tmpfs. A hole does not count, because sparse copies and
+// compressing file systems store written zeros as holes.
 Result<std::optional<uint64_t>> find_unwritten_offset(const FileInfo& file);
 
 }  // namespace rangesort::storage

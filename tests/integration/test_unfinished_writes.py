@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import tempfile
 
 import pytest
 
@@ -118,6 +119,22 @@ def test_zero_records_of_an_open_complete_file_are_sorted(cluster, path, layout)
         if layout != "sparse":
             file.write(tree.records["input/a.dat"].tobytes())
         tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_only_the_reserved_zeros_of_a_file_on_tmpfs_are_refused(cluster, path):
+    directory = cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+    path.symlink_to(os.path.join(directory, path.name))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    write_quarters(tree, path, (0, 2), reserved_bytes=0)
+    tree.sort(["input"], "sparse", ["input/a.dat"])
+    write_quarters(tree, path, (0, 2))
+    result = tree.submit(tree.create_job(["input"], "refused"), expected_status=None)
+    assert result.returncode != 0
+    assert f"offset_bytes={QUARTER_BYTES}: the file is preallocated" in result.stderr
+    with open(path, "r+b", buffering=0) as file:
+        file.write(tree.records["input/a.dat"].tobytes())
+    tree.sort(["input"], "written", ["input/a.dat"])
 
 
 def test_rewrite_through_dirty_mapped_pages_gives_the_new_version(cluster, path):

@@ -44,18 +44,12 @@ def move_to_tmpfs(cluster, path):
 
 
 @mark_known_bug(23)
-@pytest.mark.parametrize("method", ["ftruncate", "fallocate_on_tmpfs"])
-def test_upload_without_unwritten_extents_is_refused(cluster, path, method):
+def test_upload_without_unwritten_extents_is_refused(cluster, path):
     cluster.start(1)
     tree = InputTree(cluster)
     content = make_records(1000).tobytes()
-    if method != "ftruncate":
-        move_to_tmpfs(cluster, path)
     with open(path, "wb", buffering=0) as file:
-        if method == "ftruncate":
-            file.truncate(2 * len(content))
-        else:
-            os.posix_fallocate(file.fileno(), 0, 2 * len(content))
+        file.truncate(2 * len(content))
         file.write(content)
         assert path.read_bytes() == content + bytes(len(content))
         result = tree.submit(tree.create_job(["input"]), expected_status=None)
