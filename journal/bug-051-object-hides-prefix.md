@@ -18,7 +18,7 @@ MinIO lists no key below the name of an object while any version or delete marke
 
 The advice now names all versions. On a versioned MinIO bucket, each searched prefix also gets a listing of versions, and a deleted object without an extension is refused if the data has one. Deleted names with an extension are not: uploads, lock files and withdrawn data would refuse ordinary input for good.
 
-No request reveals the keys directly below a current object. We tried both listings, of objects and of versions, with nine combinations of prefix and start key and three delimiters, on plain and versioned buckets, and a HEAD of `b/`. Only a prefix that already names a hidden subdirectory showed a key. So `b.dat` with and without hidden objects gives the same listings, and the only safe rule would refuse every object on MinIO.
+No request reveals the keys directly below a current object. We tried both listings, of objects and of versions, with nine combinations of prefix and start key and three delimiters, on plain and versioned buckets, and a HEAD of `b/`. Only a prefix that already names a hidden subdirectory showed a key. So `b.dat` with and without hidden objects gives the same listings, and the only safe rule would refuse every object on MinIO. The same holds for each remaining case. A flag `b.done`, or a deleted `b.dat`, is listed alike whether or not it hides keys, and without them it is ordinary input. If versions may not be listed, a deleted marker and its hidden keys give the listing of a bucket that never had them.
 
 ## Cost
 

@@ -28,6 +28,8 @@ The model tester "copies" then showed that those two conditions were too wide: t
 
 The model tester "options" found the price of that: records whose last field is 10 in every second record have the bytes of such lines of 200 bytes, and are refused although 1.2 sorted them. The refusal stays, with an expected failure, because the alternative is a silent wrong result.
 
+No rule is right for all remaining files. Lines of 96 to 104 bytes whose total is a multiple of 100 are, byte for byte, also NUL-padded records of 100 bytes with line feeds in a text field, which must be sorted. Lines of 50 bytes that end with NUL and a line feed are also records with two big-endian integers of 10. Not tried: refusing padded text whose line feeds occur at nearly every offset of a record. That would find the irregular lines that drift, but also refuse records that are nearly all free text.
+
 ## Cost
 
 A search for 32 line feeds in each binary head. Files of NUL-padded lines get the check of text, and each later split of a file that resembles them reads its head of 64 KiB. Sorting such files would show it.

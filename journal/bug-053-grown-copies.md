@@ -27,9 +27,11 @@ Reading the larger file's first bytes, to compare their checksum with the smalle
 ## What remains
 
 - **One record.** No rule is right. `a.dat` with record `r` and `b.dat` with `r` and more are also an idle and a busy depot with one header record, which must be sorted.
-- **Records shared only in the middle.** Any overlap needs a digest that grows with the file. A tail of under 16 records may be a trailer, and earlier releases recorded none.
-- **A changed copy of an excluded output's range.** A manifest has no heads, so every late check would have to read the start of every range.
-- **Filler** of over 1,024 records, or a file that ends before the second of those indexes after its filler.
+- **Under 16 records, grown at the start.** No rule is right. The two files are also an idle and a busy depot with one trailer.
+- **A source of an earlier release, grown at the start.** Its input list has no tail. Not tried: reading the tail of each source that still exists, in every late check.
+- **Records shared only in the middle.** Finding every overlap needs a digest that grows with the file. Not tried: the smallest record hashes of each file, which would find large overlaps at the cost of a format change and of whole reads in late checks.
+- **A changed copy of an excluded output's range.** A manifest has no heads, so every late check would have to read the start of every range. That was not tried.
+- **Filler** of over 1,024 records, or a file that ends before the second of those indexes after its filler. With at most one record after the filler, the case equals that of one record. For the others, hashing the first records that differ from the filler was not tried.
 
 ## Cost
 
