@@ -1,8 +1,6 @@
 # Bug 101: an S3 object that is deleted and sent again is called unreadable
 
-State: open
-
-Known issue: An S3 object that is deleted and uploaded again with equal bytes during the maps fails the job with `input_unreadable`, or is omitted under `--max-bad-files`. Repeat the nightly command, and overwrite objects without deleting them first.
+State: fixed
 
 Found by the model tester "input" (find 9), on 2b3457f.
 
@@ -16,8 +14,14 @@ Its ETag is unchanged, so `InputSeal::handle_listing` (`src/scheduler/jobs/input
 
 ## Fix
 
-Not attempted yet.
+A map that finds an object absent still fails, and is tried on other workers, but reports no bad file. If the seal's listing then shows the pinned version, the job repeats the map, as for a stale cache. If the listing lacks the object, the input has changed, as before.
+
+POSIX files keep the old rule: a new file has another version, so a listed file that workers cannot find is unreadable for them.
+
+## Cost
+
+Each repetition counts towards the job's limit of input changes. An object that is always listed but never served fails the job, also under `--max-bad-files`.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_object_that_is_deleted_and_sent_again_during_the_maps_is_sorted`. It does not cover `--max-bad-files`.
+`test_object_that_is_deleted_and_sent_again_during_the_maps_is_sorted` in `tests/integration/test_input_acceptance.py` failed before, with and without `--max-bad-files`. The original script passes.

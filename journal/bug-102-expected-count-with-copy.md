@@ -1,8 +1,6 @@
 # Bug 102: with a skipped raw copy, no --expect-records value is accepted
 
-State: open
-
-Known issue: With `--duplicate-files skip` and an uncompressed file that was sent twice, every `--expect-records` value is refused or fails. Remove or `--exclude` the copy.
+State: fixed
 
 Found by the model tester "input" (find 7), on 2b3457f.
 
@@ -16,8 +14,12 @@ The count without the copy was refused. The count with it failed after all maps.
 
 ## Fix
 
-Not attempted yet.
+With `--duplicate-files skip`, the listing of several files refuses only a count that is too small. The job checks the count without the copies after its maps.
+
+## Cost
+
+With that option, too many records are reported only after the maps, with exit status 1.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_expect_records_counts_without_a_skipped_raw_copy`. It passes the count without the copy, which is the one that should succeed.
+`test_expect_records_counts_without_a_skipped_raw_copy` in `tests/integration/test_input_acceptance.py` was refused before. `test_expect_records_refuses_other_counts_although_copies_are_skipped` has the wrong counts. The original script passes.

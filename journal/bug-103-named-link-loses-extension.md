@@ -1,8 +1,6 @@
 # Bug 103: a named link to a compressed file is refused
 
-State: open
-
-Known issue: A symbolic link `*.gz` or `*.zst` whose target lacks that extension is refused if `--input` or `--input-list` names it. Name its directory, or a quoted glob.
+State: fixed
 
 Found by the model tester "input" (find 8), on 2b3457f.
 
@@ -16,8 +14,12 @@ The command exited with status 2, and advised naming the gzip data `*.gz`.
 
 ## Fix
 
-Not attempted yet.
+`resolve_input_url` resolves only the directory of a link named `*.gz` or `*.zst` whose target is a file with neither extension. The job then reads it as it does in a listed directory. Keeping every link was rejected: `latest` may point to a compressed name.
+
+## Cost
+
+A named link `*.gz` to uncompressed records is now a bad file, as it was in a directory.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_named_link_keeps_its_extension`. It covers `--input` and gzip.
+`test_named_link_keeps_its_extension` in `tests/integration/test_input_acceptance.py` was refused before. `test_named_link_to_a_compressed_name_is_resolved` is the ordinary case. The original script passes.

@@ -1,8 +1,6 @@
 # Bug 104: another program's _manifest.json refuses the input
 
-State: open
-
-Known issue: An input directory with another program's `_manifest.json` that has `job_id` or `ranges` is refused, even with `--exclude`. Rename that file, for example to `_upload.json`.
+State: fixed
 
 Found by the model tester "input" (find 10), on 2b3457f.
 
@@ -16,8 +14,14 @@ The command exited with status 2: "field format_version must be an integer".
 
 ## Fix
 
-Not attempted yet.
+An invalid manifest counts as absent if `--exclude` has its own name, for a directory and for files named like ranges. The refusal gives that advice. A damaged output with an input list is still refused, as an output without its manifest.
+
+Skipping such a file by default, or for a pattern such as `*.json`, was rejected: it may be a damaged manifest, whose checksums would then be ignored.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_excluded_manifest_of_another_program_does_not_refuse_its_directory`. It passes `--exclude`, and does not require that the file is skipped without it.
+`test_excluded_manifest_of_another_program_does_not_refuse_its_directory` in `tests/integration/test_input_acceptance.py` was refused before. `test_excluded_manifest_does_not_hide_a_damaged_output` has the remaining refusal. The original script passes.

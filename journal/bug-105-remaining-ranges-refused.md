@@ -1,8 +1,6 @@
 # Bug 105: the remaining ranges of a damaged output are refused as duplicates
 
-State: open
-
-Known issue: Sorting the remaining range files of a damaged output is refused as a duplicate if one of its sources was already in key order. Pass `--duplicate-files keep`.
+State: fixed
 
 Found by the model tester "input" (find 14), on 2b3457f.
 
@@ -16,8 +14,12 @@ The ranges of a partly named output have no `sorted_output_url`, so `inherit_sou
 
 ## Fix
 
-Not attempted yet.
+`refuse_held_files` ignores a match between a range file and a source of its own output.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_remaining_ranges_of_a_damaged_output_are_no_duplicates_of_their_source`. It covers the whole find.
+`test_remaining_ranges_of_a_damaged_output_are_no_duplicates_of_their_source` in `tests/integration/test_input_acceptance.py` was refused before. It also checks that the source itself is still refused beside the ranges. The original script passes.

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <span>
 
+#include "base/compressed_name.h"
 #include "client/job_options.h"
 #include "input/file_names.h"
 #include "storage/url.h"
@@ -104,6 +105,16 @@ std::vector<std::string> translate_pattern(const std::string& pattern, std::stri
 
 Result<std::string> resolve_input_url(std::string_view option_name, std::string_view text) {
   RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
+  // The extension decides the compression, so a link keeps one that its target lacks.
+  if (std::error_code error; remove_compression_extension(text) != text &&
+                             remove_compression_extension(url) == url &&
+                             std::filesystem::is_regular_file(url, error)) {
+    const size_t name_offset = text.rfind('/') + 1;
+    RS_ASSIGN_OR_RETURN(
+        const std::string parent_url,
+        resolve_url_option(option_name, name_offset == 0 ? "." : text.substr(0, name_offset)));
+    return storage::join_url(parent_url, text.substr(name_offset));
+  }
   const bool names_directories = text.ends_with('/') || text.ends_with("/.");
   return names_directories && input::is_glob(text) ? url + '/' : url;
 }

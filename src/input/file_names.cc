@@ -12,6 +12,7 @@
 #include "base/compressed_name.h"
 #include "base/upload_name.h"
 #include "input/glob_matching.h"
+#include "output/manifest.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -174,11 +175,27 @@ bool is_input_url_excluded(const proto::InputOptions& options, std::string_view 
          });
 }
 
-bool is_input_list_excluded(const proto::InputOptions& options, std::string_view output_url) {
+static bool is_excluded_by_name(const proto::InputOptions& options, std::string_view directory_url,
+                                std::string_view name) {
   return std::ranges::any_of(options.exclude_patterns(), [&](const std::string& pattern) {
-    return storage::get_base_name(pattern) == kInputListName &&
-           matches_last_components(pattern, storage::join_url(output_url, kInputListName));
+    return storage::get_base_name(pattern) == name &&
+           matches_last_components(pattern, storage::join_url(directory_url, name));
   });
+}
+
+bool is_input_list_excluded(const proto::InputOptions& options, std::string_view output_url) {
+  return is_excluded_by_name(options, output_url, kInputListName);
+}
+
+Status apply_manifest_exclusion(const proto::InputOptions& options, std::string_view output_url,
+                                const Status& error) {
+  if (!absl::IsDataLoss(error)) return error;
+  if (is_excluded_by_name(options, output_url, output::kManifestName)) {
+    return absl::NotFoundError(error.message());
+  }
+  return make_path_error(error.code(), get_attached_path(error),
+                         "{}; if another program wrote that file, pass --exclude {}",
+                         get_message(error), output::kManifestName);
 }
 
 InputMatcher::InputMatcher(const proto::JobRequest& request)

@@ -68,6 +68,11 @@ bool is_input_url_excluded(const proto::InputOptions& options, std::string_view 
 // without its manifest. A glob such as *.json is meant for other files.
 bool is_input_list_excluded(const proto::InputOptions& options, std::string_view output_url);
 
+// Returns `error`, the result of reading the manifest of `output_url`. An invalid manifest may be
+// another program's file, so it gives kNotFound if --exclude has the manifest's own name.
+Status apply_manifest_exclusion(const proto::InputOptions& options, std::string_view output_url,
+                                const Status& error);
+
 // Indexes the input URLs of a request, which must outlive it. An --input-list may have a million.
 class InputMatcher {
  public:

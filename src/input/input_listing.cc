@@ -52,6 +52,10 @@ Status refuse_held_files(const proto::JobRequest& request,
     if (match.relation == sort::Relation::kDifferent ||
         (may_skip && match.source.file->has_digest()))
       continue;
+    // A range of a partly named output starts like a source that was in key order.
+    if (files[index].checksum() != 0 &&
+        output::get_range_output_url(files[index].url()) == match.source.output_url)
+      continue;
     const proto::SourceFile file = proto::make_source_file(files[index]);
     sort::refuse_duplicate({&file}, match.source, match.relation, selection.refusals);
   }
@@ -214,7 +218,12 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
           ? request.input_urls(0)
           : fmt::format("{} and {} more", request.input_urls(0), request.input_urls_size() - 1);
   const uint64_t record_count = listing.total_bytes / request.record_size();
-  if (request.has_expected_record_count() && record_count != request.expected_record_count()) {
+  // Only the maps find the copies, whose records do not count.
+  const bool may_skip_excess =
+      request.input_options().duplicate_files() == proto::DUPLICATES_SKIP &&
+      listing.files.size() > 1 && record_count > request.expected_record_count();
+  if (request.has_expected_record_count() && record_count != request.expected_record_count() &&
+      !may_skip_excess) {
     refusals.add_refusal(inputs,
                          "record_count={} in file_count={} differs from --expect-records={}",
                          record_count, listing.files.size(), request.expected_record_count());

@@ -64,7 +64,9 @@ Status identify_range_files(const proto::InputOptions& options, const std::strin
       unnamed_ranges[storage::join_url(output_url, range.path)] = &range;
     }
   } else {
-    RS_RETURN_IF_ERROR(check_missing_manifest(options, output_url, manifest.status(), selection));
+    RS_RETURN_IF_ERROR(check_missing_manifest(
+        options, output_url, apply_manifest_exclusion(options, output_url, manifest.status()),
+        selection));
   }
   std::vector<proto::InputFile*> range_files;
   for (proto::InputFile* const file : files) {

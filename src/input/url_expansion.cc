@@ -315,7 +315,8 @@ class UrlExpander {
       RS_RETURN_IF_ERROR(budget_.add_bytes(entry->file.url, entry->file.size_bytes));
       Result<output::Manifest> manifest = output::read_manifest(url);
       if (manifest.ok()) return add_output(url, *std::move(manifest), entries);
-      if (!absl::IsNotFound(manifest.status())) return add_omission(manifest.status());
+      const Status error = apply_manifest_exclusion(options_, url, manifest.status());
+      if (!absl::IsNotFound(error)) return add_omission(error);
     }
     if (const Entry* const entry = find_entry(entries, kInputListName);
         entry != nullptr && !is_input_list_excluded(options_, url) &&

@@ -30,8 +30,11 @@ std::optional<std::string> check_measured_count(const JobRequest& request,
   const std::string inputs = fmt::format("input={}{}", request.input_urls(0),
                                          request.input_urls_size() > 1 ? " and others" : "");
   if (request.has_expected_record_count() && record_count != request.expected_record_count()) {
-    return fmt::format("{}: record_count={} after decompression differs from --expect-records={}",
-                       inputs, record_count, request.expected_record_count());
+    return fmt::format(
+        "{}: record_count={} after decompression{} differs from --expect-records={}", inputs,
+        record_count,
+        request.input_options().duplicate_files() == DUPLICATES_SKIP ? " and without copies" : "",
+        request.expected_record_count());
   }
   if (record_count > 0 || allows_empty_output(request, provenance)) return std::nullopt;
   return inputs +

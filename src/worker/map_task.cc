@@ -10,6 +10,7 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "base/s3_url.h"
 #include "base/threads.h"
 #include "input/record_scanner.h"
 #include "proto/input_file.h"
@@ -168,12 +169,15 @@ class SplitMapper {
     if (status.ok()) return {};
     const Failure failure = make_task_failure(attach_failure_cause(status, ErrorSource::kInput));
     if (failure.cause() == Failure::INPUT_CHANGED) return status;
-    proto::BadFile& bad_file = *file_failure_.add_bad_files();
-    bad_file.set_url(file.url());
-    bad_file.set_code(proto::convert_to_job_error(failure, "").code());
-    bad_file.set_message(failure.message());
-    bad_file.set_may_be_outage(failure.cause() == Failure::INPUT_UNREADABLE &&
-                               state_.outage_detector.may_be_outage(file.url(), status));
+    // An absent object is no bad file: the seal's listing lacks it, or it has been sent again.
+    if (!absl::IsNotFound(status) || !is_s3_url(file.url())) {
+      proto::BadFile& bad_file = *file_failure_.add_bad_files();
+      bad_file.set_url(file.url());
+      bad_file.set_code(proto::convert_to_job_error(failure, "").code());
+      bad_file.set_message(failure.message());
+      bad_file.set_may_be_outage(failure.cause() == Failure::INPUT_UNREADABLE &&
+                                 state_.outage_detector.may_be_outage(file.url(), status));
+    }
     if (!has_bad_file() || (failure.cause() == Failure::INPUT_UNREADABLE &&
                             file_failure_.cause() != Failure::INPUT_UNREADABLE)) {
       first_file_error_ = status;
