@@ -1,8 +1,6 @@
 # Bug 113: a truncated reply counts as damage, and a gateway's 404 as absence
 
-State: open
-
-Known issue: Behind an S3 gateway, a truncated reply without `Content-Length` makes readers report damage, and a 404 without an S3 error code fails the job. Repeat the command before treating an output as damaged.
+State: fixed
 
 Found by the model testers "clients" (find 11) and "storage" (find 15), on 2b3457f.
 
@@ -16,8 +14,17 @@ Found by the model testers "clients" (find 11) and "storage" (find 15), on 2b345
 
 ## Fix
 
-Not attempted yet.
+Both readers apply two rules within their retry loops.
+
+- A body without `Content-Length` must have the size of its `Content-Range`. For a whole object, the program asks for the size with a HEAD.
+- A 404 means absence only if it has an S3 error code or `x-amz-request-id`. The reply to a HEAD has no body, and some stores send no request id, so a GET of one byte then decides. Any other 404 is retried.
+
+The optional listing for late outputs and the query of a bucket's versioning do not retry such a 404, since a gateway may lack those requests. Confirming every 404 to a HEAD was rejected: it doubles the requests for absent keys.
+
+## Cost
+
+No further request to Amazon S3 or MinIO. Without request ids, one GET for each HEAD of an absent key. Without `Content-Length`, one HEAD for each document. A web server that is mistaken for the endpoint is retried for 30 s, and a gateway must pass on the store's 404.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_404_of_a_gateway_without_an_s3_error_code_is_retried`. Expected failure in `tests/known_bugs/test_known_readers.py`: `test_truncated_reply_without_content_length_is_retried`. They do not cover Python, `verify`, or a 404 for a manifest or a DELETE.
+In `tests/integration/test_s3_clients.py`, `test_truncated_reply_without_content_length_is_retried` and `test_gateway_404_is_no_absent_file` failed before for both readers, for a range and for a manifest, and so did `test_job_retries_a_gateway_404`. `test_store_without_request_ids_reports_absent_files` and `test_gateway_without_listings_serves_a_named_output` are the ordinary cases. No test has a 404 for a DELETE. Both original scripts pass.

@@ -1,8 +1,6 @@
 # Bug 153: the Python reader does not reread a rotated credentials file
 
-State: open
-
-Known issue: A Python read from S3 fails if the keys in the credentials file are rotated and the old ones revoked meanwhile. Read again with a new `SortedOutput`, or keep the old keys valid until readers have finished.
+State: fixed
 
 Found by the model tester "connectors" (find 12), on 2b3457f.
 
@@ -16,8 +14,12 @@ The read failed with the store's refusal. `rangesort read` continued with the ne
 
 ## Fix
 
-Not attempted yet.
+After a refusal of static keys, the reader creates a new client. If that has other keys and the same endpoint, the request is repeated once. botocore renews temporary credentials itself.
+
+## Cost
+
+Each refused request reads the credentials again, or runs `credential_process`.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_s3_clients.py`: `test_python_rereads_a_rotated_credentials_file`. It rotates the keys at the first request, not in the middle of a range.
+`test_python_rereads_a_rotated_credentials_file` in `tests/integration/test_s3_clients.py` failed before. `test_python_reports_refused_keys_at_once` is the ordinary case. The original script passes.

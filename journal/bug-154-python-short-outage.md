@@ -1,8 +1,6 @@
 # Bug 154: an S3 outage of 20 s fails a Python read
 
-State: open
-
-Known issue: The Python reader gives up on an unavailable S3 store within 15 s, whereas the program retries for 30 s. Repeat the read, or raise botocore's `AWS_MAX_ATTEMPTS`.
+State: fixed
 
 Found by the model tester "connectors" (find 15), on 2b3457f.
 
@@ -16,8 +14,12 @@ The store answered 503 for 20 s. Python raised `OSError` after five attempts, an
 
 ## Fix
 
-Not attempted yet.
+One loop repeats each request for 30 s after a server error, throttling, a connection error or a truncated body. It replaces the loop for bodies. An endpoint that has never replied to the process gets only botocore's retries. Raising botocore's attempt count was rejected: its delays are random and double without a limit, so a count gives no period.
+
+## Cost
+
+A lasting outage is reported after 30 s and two rounds of botocore's retries, whatever `AWS_MAX_ATTEMPTS` is.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_s3_clients.py`: `test_python_retries_as_long_as_the_program`. It fails five requests, so that it needs no clock. It does not check the full 30 s.
+`test_python_retries_as_long_as_the_program` in `tests/integration/test_s3_clients.py` failed before. It fails five requests, so that it needs no clock. The original script, with an outage of 20 s, passes. `test_package_repeats_a_truncated_body` now shortens the period instead of the list of delays.

@@ -80,7 +80,8 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
     for parent_url, first_names in first_names_by_parent.items():
         parent = open_directory(parent_url)
         try:
-            names, is_listed = parent.list_directories(os.path.commonprefix(first_names)), True
+            names = parent.list_directories(os.path.commonprefix(first_names), is_optional=True)
+            is_listed = True
         except (FileNotFoundError, PermissionError, UnsupportedRequestError):
             # A gateway may serve only objects.
             names = [_get_next_late_name(parent, name, output_urls) for name in first_names]

@@ -1,5 +1,6 @@
 """Creates a botocore client from the variables and the profile that the program reads."""
 
+import contextlib
 import ipaddress
 import os
 from collections.abc import Iterator, Mapping
@@ -67,6 +68,31 @@ def _strip_web_identity_token(params: dict[str, str], **_: object) -> None:
     params["WebIdentityToken"] = params["WebIdentityToken"].strip()
 
 
+@contextlib.contextmanager
+def _translate_source_errors() -> Iterator[None]:
+    """botocore passes on whatever a credential source raises, such as FileNotFoundError."""
+    from botocore.exceptions import BotoCoreError, ClientError  # The optional dependency `s3`.
+
+    try:
+        yield
+    except (BotoCoreError, ClientError):
+        raise
+    except Exception as error:  # Its attributes may hold the keys.
+        raise OSError("the S3 credentials cannot be loaded: check credential_process and the files "
+                      f"that the AWS configuration names: {type(error).__name__}: {error}"
+                      ) from None
+
+
+def load_static_credentials(client: Any) -> tuple[str, ...] | None:
+    """Returns the keys of `client`. Renews temporary ones if they are due, and returns None."""
+    from botocore.credentials import RefreshableCredentials  # The optional dependency `s3`.
+
+    credentials = client._request_signer._credentials
+    with _translate_source_errors():
+        keys = credentials and credentials.get_frozen_credentials()
+    return None if isinstance(credentials, RefreshableCredentials) else keys
+
+
 def create_s3_client() -> Any:
     """Raises ValueError for a plain HTTP endpoint on another host, unless AWS_ALLOW_HTTP=true."""
     # The optional dependency `s3`.
@@ -107,5 +133,7 @@ def create_s3_client() -> Any:
     if not (_is_amazon_endpoint(endpoint_url)
             or os.environ.get("AWS_EC2_METADATA_SERVICE_ENDPOINT")):
         sources.remove("iam-role")
+    with _translate_source_errors():
+        session.get_credentials()
     return session.create_client(
         "s3", endpoint_url=endpoint_url or None, region_name=variables.get("AWS_REGION"))

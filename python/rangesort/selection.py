@@ -1,6 +1,7 @@
 """Finds the records of one or more outputs that a read selects."""
 
 import dataclasses
+import operator
 from collections.abc import Iterable, Iterator, Sequence
 
 from rangesort.documents import DataLossError
@@ -51,12 +52,13 @@ def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> li
     intervals = list(_locate_keys(selection, outputs))
     if selection.shard is None:
         return intervals
-    shard_index, shard_count = selection.shard
+    # NumPy integers could overflow.
+    shard_index, shard_count = int(selection.shard[0]), operator.index(selection.shard[1])
     deciding_outputs = [output for output in outputs
                         if not is_late_output_url(output.directory.url)
                         and not is_late_output_url(output.directory.link_url)] or outputs
     begins, ends = (_locate_shard_start(intervals, deciding_outputs, index, shard_count)
-                    for index in (int(shard_index), int(shard_index) + 1))
+                    for index in (shard_index, shard_index + 1))
     return [Interval(interval.output, range(begin, end))
             for interval, begin, end in zip(intervals, begins, ends) if begin < end]
 

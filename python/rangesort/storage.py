@@ -4,16 +4,29 @@ import contextlib
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
-from rangesort.s3_client import create_s3_client
+from rangesort.s3_client import create_s3_client, load_static_credentials
 
-# botocore repeats a failed request, but not the transfer of its body. These wait 6 s in all.
-BODY_RETRY_DELAYS_SECONDS = (0, 0.1, 0.4, 1.5, 4)
+# As in the program. Within each attempt, botocore repeats some failures itself.
+RETRY_PERIOD_SECONDS = 30
+MAX_RETRY_DELAY_SECONDS = 2
 # The permanent errors other than 403 and 404.
 UNSUPPORTED_HTTP_STATUSES = {*range(400, 500), 501} - {403, 404, 408, 429}
+
+Result = TypeVar("Result")
+# An endpoint that has never replied is probably mistyped, and gets only botocore's retries.
+_replying_endpoint_urls: set[str] = set()
+
+
+class TransientError(OSError):
+    """A request has failed, and may succeed if it is repeated."""
+
+
+class Gateway404Error(TransientError):
+    """A 404 without an S3 error code or request id, as from a gateway without a backend."""
 
 
 class UnsupportedRequestError(OSError):
@@ -32,8 +45,9 @@ class Directory(Protocol):
     def read_range(self, path: str, offset_bytes: int, size_bytes: int) -> bytes:
         ...
 
-    def list_directories(self, name_prefix: str) -> list[str]:
-        """Returns the sorted names of the subdirectories that start with `name_prefix`."""
+    def list_directories(self, name_prefix: str, is_optional: bool = False) -> list[str]:
+        """Returns the sorted names of the subdirectories that start with `name_prefix`. With
+        `is_optional`, a gateway's 404 raises UnsupportedRequestError instead of being retried."""
 
 
 class PosixDirectory:
@@ -52,7 +66,7 @@ class PosixDirectory:
             file.seek(offset_bytes)
             return file.read(size_bytes)
 
-    def list_directories(self, name_prefix: str) -> list[str]:
+    def list_directories(self, name_prefix: str, is_optional: bool = False) -> list[str]:
         # A broken link may stand for a directory, so its reader has to fail.
         paths = [self._root / name for name in os.listdir(self._root)
                  if name.startswith(name_prefix)]
@@ -76,58 +90,116 @@ class S3Directory:
             self._client = create_s3_client()
 
     def get_size(self, path: str) -> int:
-        with self._translate_errors(path):
-            reply = self._client.head_object(Bucket=self._bucket, Key=self._prefix + path)
-        return reply["ContentLength"]
+        def request_size(client: Any) -> int:
+            key = {"Bucket": self._bucket, "Key": self._prefix + path}
+            try:
+                with self._translate_errors(path):
+                    return client.head_object(**key)["ContentLength"]
+            except Gateway404Error:
+                # The reply to a HEAD has no error code, and some stores send no request id.
+                with contextlib.suppress(UnsupportedRequestError), self._translate_errors(path):
+                    client.get_object(**key, Range="bytes=0-0")["Body"].close()
+                raise
+
+        return self._retry_request(path, request_size)
 
     def read_range(self, path: str, offset_bytes: int, size_bytes: int) -> bytes:
         # The optional dependency `s3`.
         from botocore.exceptions import BotoCoreError
         from urllib3.exceptions import HTTPError
 
-        if size_bytes == 0:
-            return b""
-        delays_seconds = iter(BODY_RETRY_DELAYS_SECONDS)
-        while True:
-            with self._translate_errors(path):
-                body = self._client.get_object(
-                    Bucket=self._bucket, Key=self._prefix + path,
-                    Range=f"bytes={offset_bytes}-{offset_bytes + size_bytes - 1}")["Body"]
+        def request_range(client: Any) -> bytes:
+            reply = client.get_object(Bucket=self._bucket, Key=self._prefix + path,
+                                      Range=f"bytes={offset_bytes}-{offset_bytes + size_bytes - 1}")
+            _replying_endpoint_urls.add(client.meta.endpoint_url)
+            message = f"url={self.url}/{path}: the body was cut short"
             try:
-                return body.read()
+                content = reply["Body"].read()
             except (BotoCoreError, HTTPError) as error:
-                body.close()
-                if (delay_seconds := next(delays_seconds, None)) is None:
-                    raise OSError(f"url={self.url}/{path}: the body was cut short in each of "
-                                  f"attempt_count={len(BODY_RETRY_DELAYS_SECONDS) + 1}: {error}"
-                                  ) from error
-                time.sleep(delay_seconds)
+                reply["Body"].close()
+                raise TransientError(f"{message}: {error}") from error
+            # The range is shorter than requested if the object is.
+            bounds = re.match(r"bytes (\d+)-(\d+)/", reply.get("ContentRange", ""))
+            expected_bytes = int(bounds[2]) - int(bounds[1]) + 1 if bounds else size_bytes
+            if "ContentLength" not in reply and len(content) < expected_bytes:
+                raise TransientError(f"{message}: size_bytes={len(content)} of {expected_bytes}")
+            return content
 
-    def list_directories(self, name_prefix: str) -> list[str]:
+        return self._retry_request(path, request_range) if size_bytes > 0 else b""
+
+    def list_directories(self, name_prefix: str, is_optional: bool = False) -> list[str]:
         return sorted(entry["Prefix"][len(self._prefix):-1]
-                      for page in self._list_pages(name_prefix, Delimiter="/")
+                      for page in self._list_pages(name_prefix, is_optional, Delimiter="/")
                       for entry in page.get("CommonPrefixes", ()))
 
     def list_files(self, path_prefix: str) -> list[str]:
-        """Returns the paths of the objects, at any depth, that start with `path_prefix`."""
+        """Returns the paths of the objects, at any depth, that start with `path_prefix`. Empty
+        directory markers are no files."""
         return [entry["Key"][len(self._prefix):] for page in self._list_pages(path_prefix)
-                for entry in page.get("Contents", ())]
+                for entry in page.get("Contents", ())
+                if entry["Size"] > 0 or not entry["Key"].endswith("/")]
 
-    def _list_pages(self, path_prefix: str, **options: str) -> list[dict[str, Any]]:
+    def _list_pages(self, path_prefix: str, is_optional: bool = False,
+                    **options: str) -> list[dict[str, Any]]:
         from botocore.parsers import ResponseParserError  # The optional dependency `s3`.
 
         message = f"url={self.url}/{path_prefix}: the reply is not a complete listing"
-        try:
-            with self._translate_errors(path_prefix):
-                pages = list(self._client.get_paginator("list_objects_v2").paginate(
-                    Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
-        except ResponseParserError as error:  # It quotes the body.
-            is_html = "<html" in str(error).lower()
-            raise (UnsupportedRequestError if is_html else OSError)(message) from None
+
+        def request_pages(client: Any) -> list[dict[str, Any]]:
+            try:
+                with self._translate_errors(path_prefix):
+                    return list(client.get_paginator("list_objects_v2").paginate(
+                        Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
+            except ResponseParserError as error:  # It quotes the body.
+                is_html = "<html" in str(error).lower()
+                raise (UnsupportedRequestError if is_html else OSError)(message) from None
+            except Gateway404Error as error:
+                if is_optional:
+                    raise UnsupportedRequestError(message) from error
+                raise
+
+        pages = self._retry_request(path_prefix, request_pages)
         # botocore takes any XML document, such as a gateway's XHTML page, for an empty listing.
         if "IsTruncated" not in pages[-1]:
             raise UnsupportedRequestError(message)
         return pages
+
+    def _retry_request(self, path: str, send_request: Callable[[Any], Result]) -> Result:
+        """Calls `send_request` with the client until it succeeds or fails permanently."""
+        deadline = None
+        delay_seconds = 0.02
+        may_reload_keys = True
+        while True:
+            client, keys = self._client, None
+            try:
+                with self._translate_errors(path):
+                    keys = load_static_credentials(client)
+                    result = send_request(client)
+                _replying_endpoint_urls.add(client.meta.endpoint_url)
+                return result
+            except (PermissionError, UnsupportedRequestError):  # An expired token may give 400.
+                if not (may_reload_keys and keys and self._try_reload_keys(keys)):
+                    raise
+                may_reload_keys = False
+            except TransientError as error:
+                if _get_http_status(error.__cause__):
+                    _replying_endpoint_urls.add(client.meta.endpoint_url)
+                deadline = deadline or time.monotonic() + RETRY_PERIOD_SECONDS
+                if (client.meta.endpoint_url not in _replying_endpoint_urls
+                        or time.monotonic() >= deadline):
+                    raise
+                time.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+    def _try_reload_keys(self, refused_keys: tuple[str, ...]) -> bool:
+        """Returns whether the source now has other keys. botocore reads them once for a client."""
+        with contextlib.suppress(OSError, ValueError), self._translate_errors(""):
+            client = create_s3_client()
+            if (client.meta.endpoint_url == self._client.meta.endpoint_url
+                    and load_static_credentials(client) != refused_keys):
+                self._client = client
+                return True
+        return False
 
     @contextlib.contextmanager
     def _translate_errors(self, path: str) -> Iterator[None]:
@@ -143,15 +215,37 @@ class S3Directory:
             if "Invalid header value" in str(error):  # That value may be the session token.
                 raise OSError(f"url={self.url}/{path}: the credentials contain a control "
                               "character") from None
-            http_status = (isinstance(error, ClientError)
-                           and error.response["ResponseMetadata"]["HTTPStatusCode"])
             message = f"url={self.url}/{path}: {error}"
-            if http_status == 403:
+            if _get_http_status(error) == 403:
                 message += " (an absent key gets this answer too, unless s3:ListBucket covers it)"
-            error_type = {403: PermissionError, 404: FileNotFoundError}.get(http_status, OSError)
-            if http_status in UNSUPPORTED_HTTP_STATUSES and "RequestTimeout" not in message:
-                error_type = UnsupportedRequestError
-            raise error_type(message) from error
+            raise _select_error_type(error)(message) from error
+
+
+def _get_http_status(error: BaseException | None) -> int | None:
+    response = getattr(error, "response", None) or {}
+    return response.get("ResponseMetadata", {}).get("HTTPStatusCode")
+
+
+def _select_error_type(error: Any) -> type[OSError]:
+    """Returns the exception that stands for an exception of botocore."""
+    from botocore import exceptions  # The optional dependency `s3`.
+
+    if not isinstance(error, exceptions.ClientError):
+        is_transient = isinstance(error, (exceptions.ConnectionError, exceptions.HTTPClientError,
+                                          exceptions.IncompleteReadError))
+        return TransientError if is_transient and not isinstance(
+            error, exceptions.SSLError) else OSError
+    http_status, code = _get_http_status(error), error.response.get("Error", {}).get("Code")
+    if http_status == 403:
+        return PermissionError
+    if http_status == 404:
+        # Without a body, botocore makes the status the code.
+        is_from_store = (code not in (None, "", "404")
+                         or "x-amz-request-id" in error.response["ResponseMetadata"]["HTTPHeaders"])
+        return FileNotFoundError if is_from_store else Gateway404Error
+    if http_status in UNSUPPORTED_HTTP_STATUSES and code != "RequestTimeout":
+        return UnsupportedRequestError
+    return TransientError if (http_status or 0) >= 400 else OSError
 
 
 def open_directory(url: str) -> Directory:

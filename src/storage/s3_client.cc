@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -87,6 +89,32 @@ StatusCode classify_reply(const S3Response& response) {
   }
 }
 
+// A gateway without a backend may answer 404. A store's reply has an error code or a request id.
+bool is_gateway_404(const S3Response& response) {
+  return response.http.status_code == 404 && response.get_field("Code").empty() &&
+         response.http.get_header("x-amz-request-id").empty();
+}
+
+// Returns the size of the range in `content_range`, which is "bytes FIRST-LAST/TOTAL".
+std::optional<uint64_t> parse_range_size(const std::string& content_range) {
+  const std::vector<std::string> fields = absl::StrSplit(content_range, absl::ByAnyChar(" -/"));
+  uint64_t first = 0;
+  uint64_t last = 0;
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &first) ||
+      !absl::SimpleAtoi(fields[2], &last)) {
+    return std::nullopt;
+  }
+  return last - first + 1;
+}
+
+// Returns `check` with the options of the attempt that it is part of.
+S3Request inherit_options(S3Request check, const S3Request& request) {
+  check.http.stop_token = request.http.stop_token;
+  check.http.needs_new_connection = request.http.needs_new_connection;
+  check.is_paced = request.is_paced;
+  return check;
+}
+
 // Quotes no other element: some repeat the request's credentials.
 std::string describe_reply(const S3Response& response, const std::string& configured_region) {
   std::string text = fmt::format("http_status={}", response.http.status_code);
@@ -99,6 +127,8 @@ std::string describe_reply(const S3Response& response, const std::string& config
     text += fmt::format(" code={}: {}", response.get_field("Code"), response.get_field("Message"));
   } else if (response.http.is_success()) {
     text += ": the body is not a complete result";
+  } else if (is_gateway_404(response)) {
+    text += ": the reply has no S3 error code, as from a gateway without a backend";
   }
   std::ranges::replace_if(
       text, [](char character) { return !absl::ascii_isprint(character); }, '?');
@@ -191,7 +221,10 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
 
   S3Response response{.http = *std::move(reply)};
   if (response.http.is_success()) pacer_.record_success();
-  if (response.http.is_success() && request.result_element == nullptr) return response;
+  if (response.http.is_success() && request.result_element == nullptr) {
+    RS_RETURN_IF_ERROR(check_body_size(request, response.http, timeout));
+    return response;
+  }
   const bool is_well_formed =
       response.xml.load_buffer(response.http.body.data(), response.http.body.size());
   if (response.http.is_success() && is_well_formed && response.xml.child(request.result_element)) {
@@ -205,6 +238,16 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   if (code == StatusCode::kPermissionDenied &&
       credentials_->handle_refusal(credentials, error_code)) {
     code = StatusCode::kUnavailable;
+  }
+  if (request.retries_html_page && is_gateway_404(response)) {
+    code = StatusCode::kUnavailable;
+    // The reply to a HEAD has no error code, and some stores send no request id.
+    if (request.http.method == "HEAD") {
+      Status status =
+          send_attempt(inherit_options(make_first_byte_request(request.url), request), timeout)
+              .status();
+      if (!status.ok() && !absl::IsFailedPrecondition(status)) return status;
+    }
   }
   if (!request.retries_html_page && response.http.is_success() &&
       absl::StrContains(absl::AsciiStrToLower(response.http.body), "<html")) {
@@ -223,13 +266,34 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   return make_request_error(code, cause);
 }
 
+Status S3Client::check_body_size(const S3Request& request, const HttpClientResponse& response,
+                                 milliseconds timeout) {
+  const std::span<char> buffer = request.http.response_buffer;
+  if (request.http.method != "GET" || request.addresses_bucket ||
+      response.headers.contains("content-length") ||
+      response.body_size_bytes >= (buffer.empty() ? request.http.max_body_bytes : buffer.size())) {
+    return {};
+  }
+  std::optional<uint64_t> size_bytes = parse_range_size(response.get_header("content-range"));
+  if (!size_bytes) {
+    RS_ASSIGN_OR_RETURN(
+        const S3Response head,
+        send_attempt(inherit_options({.http = {.method = "HEAD"}, .url = request.url}, request),
+                     timeout));
+    if (!absl::SimpleAtoi(head.http.get_header("content-length"), &size_bytes.emplace())) {
+      return make_storage_error(StatusCode::kUnavailable, request.url,
+                                "the reply has no valid size");
+    }
+  }
+  if (response.body_size_bytes >= *size_bytes) return {};
+  return make_storage_error(StatusCode::kUnavailable, request.url,
+                            "GET failed: the reply ends after body_size_bytes={} of size_bytes={}",
+                            response.body_size_bytes, *size_bytes);
+}
+
 Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
   const auto read_first_byte = [&](const std::string& url) {
-    S3Request check = make_first_byte_request(url);
-    check.http.stop_token = request.http.stop_token;
-    check.http.needs_new_connection = request.http.needs_new_connection;
-    check.is_paced = request.is_paced;
-    return send_attempt(check, timeout).status();
+    return send_attempt(inherit_options(make_first_byte_request(url), request), timeout).status();
   };
   const auto check_objects = [&]() -> Status {
     if (!request.required_url.empty()) RS_RETURN_IF_ERROR(read_first_byte(request.required_url));

@@ -22,7 +22,9 @@ struct S3Request {
   QueryParameters query;
   // The XML root element of a successful reply. Without it, status 200 is an error.
   const char* result_element = nullptr;
-  bool retries_html_page = true;  // A gateway may send one with status 200, briefly or always.
+  // A gateway may send its own page with status 200 or 404: briefly, or always for a request that
+  // it does not support.
+  bool retries_html_page = true;
   // Sends the request only just after the store has said that `url` is absent. MinIO ignores
   // If-None-Match for an object that it cannot read, and accepts writes with fewer drives than it
   // needs for reads.
@@ -67,6 +69,9 @@ class S3Client {
 
  private:
   Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
+  // Returns kUnavailable if a reply without Content-Length has only a part of the object or range.
+  Status check_body_size(const S3Request& request, const HttpClientResponse& response,
+                         std::chrono::milliseconds timeout);
   // Returns kFailedPrecondition if request.url exists, and kNotFound if request.required_url does
   // not.
   Status check_absence(const S3Request& request, std::chrono::milliseconds timeout);

@@ -147,7 +147,8 @@ Result<bool> S3Storage::has_hiding_versions(const std::string& url) {
   const Result<S3Response> response = client_->send_request({.http = {.method = "GET"},
                                                              .url = url,
                                                              .addresses_bucket = true,
-                                                             .query = {{"versioning", ""}}});
+                                                             .query = {{"versioning", ""}},
+                                                             .retries_html_page = false});
   if (absl::IsUnavailable(response.status()) || absl::IsCancelled(response.status())) {
     return response.status();
   }

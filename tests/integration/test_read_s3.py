@@ -29,11 +29,11 @@ def test_package_repeats_a_truncated_body(cluster, proxy, monkeypatch):
     assert b"".join(output.read_records()) == sort_records(job.records, job.key).tobytes()
     assert [rule.match_count for rule in rules] == [2, 2, 2]
 
-    monkeypatch.setattr(rangesort.storage, "BODY_RETRY_DELAYS_SECONDS", (0, 0))
+    monkeypatch.setattr(rangesort.storage, "RETRY_PERIOD_SECONDS", 0)
     rule = proxy.add_rule("^GET .*part-", itertools.repeat(Request.truncate_reply))
-    with pytest.raises(OSError, match="part-.*attempt_count=3"):
+    with pytest.raises(OSError, match="part-.*cut short"):
         list(output.read_records())
-    assert rule.match_count == 3
+    assert rule.match_count == 1
 
 
 def test_package_accepts_the_url_schemes_of_the_command(cluster):

@@ -1,0 +1,207 @@
+"""S3 settings and faults that the program and the Python reader handle alike."""
+
+import itertools
+import json
+
+import numpy as np
+import pytest
+import rangesort
+
+from support.checker import check_output
+from support.outputs import get_output_url, publish_records
+from support.records import create_job, make_records
+from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+RECORD_COUNT = 1000
+# botocore makes this many attempts by default.
+FAILED_REQUEST_COUNT = 5
+
+
+@pytest.fixture
+def output_url(cluster, storage_environment):
+    return get_output_url(publish_records(cluster, make_records(RECORD_COUNT)))
+
+
+@pytest.fixture
+def proxy(cluster, minio_server, output_url, monkeypatch):
+    """Serves the program and the Python reader in the test's process."""
+    created = insert_s3_proxy(cluster, minio_server)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", cluster.environment["AWS_ENDPOINT_URL"])
+    return created
+
+
+def remove_key_variables(cluster, monkeypatch):
+    """Returns the key id and the secret key that the variables held."""
+    names = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+    for name in names:
+        monkeypatch.delenv(name)
+    return [cluster.environment.pop(name) for name in names]
+
+
+def read_with_python(output_url):
+    """Returns the record count, or the OSError."""
+    try:
+        return sum(map(len, rangesort.SortedOutput(output_url).read_arrays()))
+    except OSError as error:
+        return error
+
+
+def test_python_rereads_a_rotated_credentials_file(cluster, output_url, proxy, monkeypatch):
+    key_id, secret_key = remove_key_variables(cluster, monkeypatch)
+    path = cluster.directory / "credentials"
+    cluster.environment["AWS_SHARED_CREDENTIALS_FILE"] = str(path)
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path))
+
+    def write_credentials(current_key_id):
+        path.write_text(f"[default]\naws_access_key_id = {current_key_id}\n"
+                        f"aws_secret_access_key = {secret_key}\n")
+
+    def rotate_and_forward(request):
+        write_credentials(key_id)
+        request.forward_request()
+
+    write_credentials("revoked")
+    proxy.add_rule("Credential=revoked/", [rotate_and_forward])
+    cluster.run_command("read", output_url)
+    write_credentials("revoked")
+    rule = proxy.add_rule("Credential=revoked/", [rotate_and_forward])
+    result = read_with_python(output_url)
+    assert rule.match_count == 1
+    assert result == RECORD_COUNT
+
+
+def test_python_retries_as_long_as_the_program(cluster, output_url, proxy, monkeypatch):
+    monkeypatch.setattr("botocore.retryhandler.random.random", lambda: 0)  # Its delays.
+
+    def add_outage():
+        return proxy.add_rule(r"^(GET|HEAD) ", itertools.repeat(
+            make_error_action(503, "ServiceUnavailable"), FAILED_REQUEST_COUNT))
+
+    add_outage()
+    cluster.run_command("read", output_url)
+    rule = add_outage()
+    result = read_with_python(output_url)
+    assert rule.match_count == FAILED_REQUEST_COUNT
+    assert result == RECORD_COUNT
+
+
+@pytest.mark.parametrize("profile, section, command", [
+    ("night", "profile night", 'sh -c "true ; cat {}"'),
+    ("night sort", "profile 'night sort'", "cat {}")], ids=["semicolon", "quoted_profile"])
+def test_program_accepts_the_aws_configuration_that_botocore_accepts(
+        cluster, output_url, monkeypatch, profile, section, command):
+    key_id, secret_key = remove_key_variables(cluster, monkeypatch)
+    keys_path, config_path = cluster.directory / "keys.json", cluster.directory / "config"
+    keys_path.write_text(
+        json.dumps({"Version": 1, "AccessKeyId": key_id, "SecretAccessKey": secret_key}))
+    config_path.write_text(f"[{section}]\ncredential_process = {command.format(keys_path)}\n")
+    variables = {"AWS_CONFIG_FILE": str(config_path), "AWS_PROFILE": profile}
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    assert read_with_python(output_url) == RECORD_COUNT
+    result = cluster.run_command("read", output_url, environment=variables)
+    assert len(result.stdout) == RECORD_COUNT * 100
+
+
+def test_python_reports_refused_keys_at_once(cluster, output_url, proxy, monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "revoked")
+    assert isinstance(read_with_python(output_url), PermissionError)
+    assert proxy.request_count == 1
+
+
+@pytest.mark.parametrize("command", ["{}.absent", "echo text", "cat {}"],
+                         ids=["absent", "no_json", "expired"])
+def test_python_reports_a_failing_credential_process_as_os_error(cluster, output_url, monkeypatch,
+                                                                 command):
+    key_id, secret_key = remove_key_variables(cluster, monkeypatch)
+    keys_path, config_path = cluster.directory / "keys.json", cluster.directory / "config"
+    keys_path.write_text(json.dumps({"Version": 1, "AccessKeyId": key_id, "SecretAccessKey":
+                                     secret_key, "Expiration": "2020-01-01T00:00:00Z"}))
+    config_path.write_text(f"[default]\ncredential_process = {command.format(keys_path)}\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(config_path))
+    error = read_with_python(output_url)
+    assert type(error) is OSError and "credential_process" in str(error)
+
+
+def send_gateway_404(request):
+    request.send_reply(Reply(404, b"page not found\n"))
+
+
+def send_without_length(request, fraction=1):
+    reply = request.fetch_reply()
+    request.send_response_only(reply.status)
+    for name, value in {**reply.headers, "connection": "close"}.items():
+        if name != "content-length":
+            request.send_header(name, value)
+    request.end_headers()
+    request.wfile.write(reply.body[:int(len(reply.body) * fraction)])
+
+
+def truncate_without_length(request):
+    send_without_length(request, fraction=0.5)
+
+
+@pytest.fixture(params=["program", "python"])
+def count_records(request, cluster):
+    if request.param == "python":
+        return read_with_python
+    return lambda url: len(cluster.run_command("read", url).stdout) // 100
+
+
+@pytest.mark.parametrize("name", ["part-", "_manifest"])
+def test_truncated_reply_without_content_length_is_retried(output_url, proxy, count_records, name):
+    rule = proxy.add_rule(rf"^GET \S*/{name}", [truncate_without_length])
+    proxy.add_rule(r"^GET ", itertools.repeat(send_without_length))
+    assert count_records(output_url) == RECORD_COUNT
+    assert rule.match_count == 1
+
+
+@pytest.mark.parametrize("name", ["part-", "_manifest"])
+def test_gateway_404_is_no_absent_file(output_url, proxy, count_records, name):
+    rule = proxy.add_rule(rf"^(GET|HEAD) \S*/{name}", [send_gateway_404] * 3)
+    assert count_records(output_url) == RECORD_COUNT
+    assert rule.match_count == 3
+
+
+def test_job_retries_a_gateway_404(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    cluster.start_coordinator()
+    job = create_job(cluster.storage, make_records(1000), file_count=1)
+    job_id = cluster.submit_job(job)
+    rules = [proxy.add_rule(pattern, [send_gateway_404] * count)
+             for pattern, count in ((r"^GET \S*/input/", 6), (r"^GET \S*list-type", 2))]
+    cluster.start(1)
+    cluster.wait_for_job(job_id)
+    assert [rule.match_count for rule in rules] == [6, 2]
+    check_output(job)
+
+
+def test_store_without_request_ids_reports_absent_files(cluster, output_url, proxy):
+    def remove_request_id(request):
+        reply = request.fetch_reply()
+        del reply.headers["x-amz-request-id"]
+        request.send_reply(reply)
+
+    proxy.add_rule("", itertools.repeat(remove_request_id))
+    assert isinstance(read_with_python(f"{output_url}-absent"), FileNotFoundError)
+    result = cluster.run_command("read", f"{output_url}-absent", expected_status=None)
+    assert "no rangesort manifest" in str(result.stderr)
+
+
+def test_gateway_without_listings_serves_a_named_output(output_url, proxy, count_records):
+    rule = proxy.add_rule(r"^GET \S*list-type", itertools.repeat(send_gateway_404))
+    assert count_records(output_url) == RECORD_COUNT
+    assert rule.match_count == 1
+
+
+def test_python_glob_skips_an_empty_directory_marker(cluster, output_url):
+    cluster.storage.write_file(f"{output_url.rpartition('/')[2]}-empty/", b"")
+    assert rangesort.find_outputs(f"{output_url}*") == [output_url]
+
+
+def test_shard_may_be_given_as_numpy_integers(output_url):
+    output = rangesort.SortedOutput(output_url)
+    assert (list(output.read_records(shard=(np.uint64(2), np.uint64(3))))
+            == list(output.read_records(shard=(2, 3))))
