@@ -32,9 +32,17 @@ Rejected: giving no maps to a worker with a late probe. The probing thread also 
 
 Rejected: marking the worker slow while an attempt hangs. That also affects backups and the other workers of its host, and a slow worker still outranks one that has failed the task. Also rejected: closing its session. It would reconnect with the same attempts.
 
+## Regression
+
+The model tester "waits2" found that a disk that stalled for 30 s and recovered now failed a job, or made it omit an intact file, where 1.2 had succeeded. So only assignment and `blocked_reason` use the 30 s. Everything else above waits for `hang_timeout`, 5 minutes, which is also the time of a widespread stall. The 15 minutes of a storage outage were not tried: they equal the simulator's whole time for a job. A longer stall still has these effects, and the error does not name the stalled worker.
+
+The same tester found that a job waited without limit for a hung holder whose input was deleted, as in 1.2. That wait now ends after `hang_timeout` too.
+
+Three tests of `HungWorkerTest` asserted the verdict after 30 s. They now assert that it does not come before 5 minutes, and comes then. They and `JobWaitsFiveMinutesForTheHolderOfRunsWithUnreadableInput` failed before. The tester's four scripts with stalls of 50 to 100 s pass.
+
 ## Cost
 
-A task can wait 30 s for a worker whose disk has just hung. If a task fails on all other workers, a disk that stalls for over 30 s now fails the job like a dead one; the job can be resumed.
+A task can wait 30 s for a worker whose disk has just hung. A job that needs a permanently hung worker waits 5 minutes before it fails, omits a file or is planned again.
 
 ## Tests
 

@@ -18,6 +18,10 @@ Each shortage has its own timer, which starts with it (`ShortageTimer`). Departu
 
 The same mistake was in `TaskSet`: any recent departure postponed a task's final failure. It now waits only for a departed worker that has the memory for the task, and has not failed it.
 
+## Regression
+
+The model tester "waits2" found that the timer ran while no worker was connected, so the first worker to return failed the job. That time no longer counts. `ShortageTest.TimeWithoutWorkersDoesNotCount` failed before, and the tester's script passes.
+
 ## Cost
 
 On a cluster that has not changed for 30 s, a job that cannot fit failed at once. It now waits the 30 s that the runbook gives for adding workers. `sort`, which knows its worker count, still fails at once.

@@ -14,14 +14,16 @@ Both errors count as transient, like a shortage of descriptors. `RunStore::open_
 
 ## Fix
 
-Only `EMFILE`, `ENFILE` and `ENOMEM` keep a run that cannot be opened. Any other error loses it, as it already did for a run that was open.
+A run that cannot be opened for a transient error is lost once that has lasted 30 s.
 
-A permanent shortage of descriptors still makes reducers wait. The run is intact then, and the wait ends with the shortage.
+The first fix lost it at once, except for `EMFILE`, `ENFILE` and `ENOMEM`. The model tester "waits2" found that a timeout of under 1 s on all disks then used up the 16 losses of a run and failed the job, and that those three errors still blocked it without limit. Both of its scripts pass.
 
 ## Cost
 
-One timeout while a run is opened reruns its map.
+Reducers wait 30 s for such a disk. A shortage of descriptors of 30 s reruns maps.
 
 ## Tests
 
 `test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed`: before the fix, the job was still running after 60 s. The original script passes.
+
+`test_brief_timeouts_lose_no_run` had `run_lost` events with the first fix.

@@ -54,11 +54,13 @@ TEST(HungWorkerTest, GetsTasksAgainOnceItsAttemptsEnd) {
   EXPECT_EQ(scenario.count_map_reruns(), 5);
 }
 
-TEST(HungWorkerTest, DoesNotPostponeTheFailureOfATaskThatFailsOnAllOthers) {
+TEST(HungWorkerTest, PostponesTheFailureOfATaskThatFailsOnAllOthersByFiveMinutes) {
   Scenario scenario(2);
   block_first_worker(scenario);
   scenario.workers[1].map_failure = Failure::SCRATCH_FULL;
   scenario.lose_run(2);
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
   scenario.run_for(40s);
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
 }
@@ -68,9 +70,9 @@ TEST(HungWorkerTest, HungAttemptCountsAsItsWorkersTry) {
   scenario.workers[0].has_hung_maps = true;
   scenario.workers[1].map_failure = Failure::SCRATCH_FAILED;
   scenario.lose_run(2);
-  scenario.run_for(25s);
+  scenario.run_for(295s);
   EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
-  scenario.run_for(1min);
+  scenario.run_for(15s);
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_failed");
 }
 
@@ -117,13 +119,45 @@ TEST(HungWorkerTest, HolderStaysStalledUntilItsDiskAnswers) {
   EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
 }
 
-TEST(HungWorkerTest, UnreadableFileDoesNotWaitForAHostOnWhichItsMapHangs) {
+TEST(HungWorkerTest, UnreadableFileWaitsFiveMinutesForAHostOnWhichItsMapHangs) {
   Scenario scenario(2, 2, 1000, /*workers_per_host=*/1);
   scenario.workers[0].has_hung_maps = true;
   scenario.workers[1].map_failure = Failure::INPUT_UNREADABLE;
   scenario.lose_run(2);
-  scenario.run_for(1min);
+  scenario.run_for(295s);
+  EXPECT_EQ(scenario.count_events("job_unsealed"), 0);
+  scenario.run_for(15s);
   EXPECT_GT(scenario.count_events("job_unsealed"), 0);
+}
+
+TEST(HungWorkerTest, JobWaitsFiveMinutesForTheHolderOfRunsWithUnreadableInput) {
+  Scenario scenario(4);
+  set_map_failure(scenario, Failure::INPUT_UNREADABLE);
+  scenario.workers[0].heartbeat.set_is_scratch_probe_late(true);
+  scenario.workers[0].busy_fraction = 1;
+  scenario.workers[0].serving_rate = 0;
+  scenario.run_for(295s);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("waiting for the holder"));
+  EXPECT_EQ(scenario.count_events("job_unsealed"), 0);
+  scenario.run_for(15s);
+  EXPECT_GT(scenario.count_events("job_unsealed"), 0);
+}
+
+TEST(ShortageTest, TimeWithoutWorkersDoesNotCount) {
+  Scenario scenario(2);
+  set_map_failure(scenario, Failure::SCRATCH_FULL);
+  scenario.lose_run(2);
+  scenario.run_for(5s);
+  scenario.kill_worker(0);
+  scenario.reconnect_worker(0);
+  scenario.run_for(5s);
+  for (const size_t index : {0, 1}) scenario.kill_worker(index);
+  scenario.run_for(40s);
+  scenario.reconnect_worker(0);
+  scenario.run_for(15s);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
 }
 
 TEST(ShortageTest, DrainingWorkerDoesNotCountAsLargeEnoughToDecode) {

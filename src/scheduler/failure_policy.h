@@ -99,6 +99,9 @@ struct FailurePolicy {
   // While most workers are stalled or unreachable alike, moving work would only add load, so
   // timeouts do not run. After this long they do, because a healthy minority may exist.
   Duration widespread_fault_timeout = Minutes(5);
+  // No task waits for a worker that hangs, but a job counts on it for this long before it fails,
+  // omits a file or discards its plan: disks recover from stalls of minutes.
+  Duration hang_timeout = Minutes(5);
 
   // Optional work: backup attempts, and reruns of runs that may still be read.
 

@@ -17,14 +17,12 @@ namespace {
 
 using Clock = std::chrono::system_clock;
 
+// Reducers wait this long for a run that cannot be opened for a transient error, such as EMFILE or
+// ETIMEDOUT. It is then lost.
+constexpr std::chrono::seconds kOpenTimeout(30);
+
 run::RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_name) {
   return {run::RunIndexCache::Kind::kPackedKeyIndex, run_set_id, run_name, 0};
-}
-
-// Any other error is the disk's. Reducers would wait for it without limit, even if it is a timeout.
-bool is_resource_shortage(const Status& status) {
-  return has_error_number(status, EMFILE) || has_error_number(status, ENFILE) ||
-         has_error_number(status, ENOMEM);
 }
 
 Status check_file_unchanged(const run::RunReader& reader) {
@@ -95,7 +93,10 @@ void RunStore::extract_all_runs(uint64_t run_set_id, RemovedRuns& removed) {
 void RunStore::activate_set(ActiveSet set) {
   ReadersByName closed_readers;
   const MutexLock lock(&mutex_);
-  if (set.plan != active_.plan || set.ranks != active_.ranks) closed_readers.swap(open_readers_);
+  if (set.plan != active_.plan || set.ranks != active_.ranks) {
+    closed_readers.swap(open_readers_);
+    open_failure_times_.clear();
+  }
   sets_[set.run_set_id].last_use_time = Clock::now();
   active_ = std::move(set);
 }
@@ -231,16 +232,23 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet
   if (reader.ok()) {
     disable_read_ahead((*reader)->get_file_descriptor());
     const MutexLock lock(&mutex_);
+    open_failure_times_.erase(path);
     const ScratchFile* file = find_file(set.run_set_id, identity.name);
     is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && file != nullptr &&
                    file->get_path() == path && open_readers_.size() < options_.max_open_run_count &&
                    open_readers_.emplace(identity.name, *reader).second;
-  } else if (!is_resource_shortage(reader.status())) {
+  } else if (!absl::IsUnavailable(reader.status()) || record_open_failure(path)) {
     discard_copy(set.run_set_id, identity.name, path, reader.status());
   }
   // The request that needs a corrupt page reports it.
   if (is_kept_open) (*reader)->load_cut_index().IgnoreError();
   return reader;
+}
+
+bool RunStore::record_open_failure(const std::string& path) {
+  const auto now = std::chrono::steady_clock::now();
+  const MutexLock lock(&mutex_);
+  return now - open_failure_times_.try_emplace(path, now).first->second >= kOpenTimeout;
 }
 
 // Under other ranks, the next request for the run finds the same fault.

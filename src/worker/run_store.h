@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -112,6 +113,8 @@ class RunStore final : public fetch::RunSource {
   Result<std::shared_ptr<const run::RunReader>> open_run(const ActiveSet& set,
                                                          run::RunIdentity identity,
                                                          const std::string& path);
+  // Records a transient error of open_run. Returns whether such errors have lasted too long.
+  bool record_open_failure(const std::string& path);
   // Deletes the copy at `path` and reports the loss, unless another copy has replaced it.
   void discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
                     const Status& reason);
@@ -124,6 +127,9 @@ class RunStore final : public fetch::RunSource {
   std::map<uint64_t, StoredSet> sets_ ABSL_GUARDED_BY(mutex_);
   ActiveSet active_ ABSL_GUARDED_BY(mutex_);            // Its plan is null if no set is active.
   ReadersByName open_readers_ ABSL_GUARDED_BY(mutex_);  // Under `active_`.
+  // By path, the first of the transient errors since the last successful open under `active_`.
+  std::map<std::string, std::chrono::steady_clock::time_point> open_failure_times_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::worker

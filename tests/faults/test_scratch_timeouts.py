@@ -14,3 +14,14 @@ def test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed(cluster):
     assert status["state"] == "succeeded"
     gated.run_to_success()
     assert any("ETIMEDOUT" in event["message"] for event in gated.list_events("run_lost"))
+
+
+def test_brief_timeouts_lose_no_run(cluster):
+    gated = GatedJob(cluster)
+    rules = ",".join(f"scratch.open=etimedout@{count}" for count in (1, 2))
+    [worker] = gated.add_workers(1, faults=rules)
+    gated.submit()
+    gated.gate.open()
+    gated.run_to_success()
+    assert worker.count_faults("scratch.open", "etimedout") == 2
+    assert gated.list_events("run_lost") == []

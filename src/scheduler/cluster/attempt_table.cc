@@ -30,6 +30,11 @@ bool AttemptTable::is_hung(const Attempt& attempt) const {
              kPolicy.progress_timeout;
 }
 
+bool AttemptTable::is_hung_for(const Attempt& attempt, Duration timeout) const {
+  return is_hung(attempt) &&
+         context_.get_now() - std::max(attempt.abort_time, attempt.progress.time) > timeout;
+}
+
 std::string AttemptTable::create_attempt_id() {
   return fmt::format("{}-{}", context_.get_options().epoch_id, ++attempt_count_);
 }

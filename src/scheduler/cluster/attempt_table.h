@@ -62,6 +62,8 @@ class AttemptTable {
   // Whether the attempt is aborted or stalled, and has neither ended nor progressed within
   // progress_timeout. It may keep its slot indefinitely, as in a system call on a hung disk.
   bool is_hung(const Attempt& attempt) const;
+  // Likewise, within `timeout` if that is longer.
+  bool is_hung_for(const Attempt& attempt, Duration timeout) const;
 
   std::string create_attempt_id();
   // Sends `task`. Requires: it has an id from create_attempt_id.

@@ -161,6 +161,11 @@ bool ServingMonitor::is_probe_hung(WorkerIndex index) const {
          context_.get_now() - holder.probe_late_since > kPolicy.progress_timeout;
 }
 
+bool ServingMonitor::is_disk_unresponsive(WorkerIndex index) const {
+  return is_stalled(index) && is_probe_hung(index) &&
+         context_.get_now() - get_holder(index).probe_late_since > kPolicy.hang_timeout;
+}
+
 bool ServingMonitor::is_delivering(WorkerIndex index) const {
   const std::deque<Sample>& samples = get_holder(index).samples;
   return !samples.empty() && samples.back().served_bytes > samples.front().served_bytes &&

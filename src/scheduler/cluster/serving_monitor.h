@@ -46,6 +46,8 @@ class ServingMonitor {
   bool is_delaying_reducers() const { return is_delaying_reducers_; }
   // Whether its scratch disk has not answered its probe for progress_timeout.
   bool is_probe_hung(WorkerIndex index) const;
+  // Whether it is stalled, and its disk has not answered the probe for hang_timeout.
+  bool is_disk_unresponsive(WorkerIndex index) const;
 
  private:
   struct Sample {

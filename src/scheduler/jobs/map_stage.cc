@@ -336,7 +336,11 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   }
   if (!is_final) return false;
   const std::vector<RunName>& missing_names = task_states_[index].missing_names;
-  const auto has_holder = [&](RunName name) { return !runs_.get_holders(name).empty(); };
+  const auto has_holder = [&](RunName name) {
+    return std::ranges::any_of(runs_.get_holders(name), [&](WorkerIndex holder) {
+      return !job_.cluster.health.get_serving().is_disk_unresponsive(holder);
+    });
+  };
   if (cause != Failure::INPUT_CHANGED && catalog_.get_entry(index).is_mapped &&
       std::ranges::all_of(missing_names, has_holder)) {
     // The runs are intact on workers that are paused, cut off or draining.

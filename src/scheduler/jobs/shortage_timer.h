@@ -11,12 +11,22 @@ namespace rangesort::scheduler {
 
 // Measures how long a job has waited for workers with more memory or scratch. The wait starts again
 // when a worker joins, since more may follow, but only once for each worker, which may keep
-// restarting. A departure adds no capacity, and so has no effect.
+// restarting. A departure adds no capacity, and so has no effect. The time in which all workers
+// were absent does not count.
 class ShortageTimer {
  public:
   // Call while the shortage lasts. The first call starts the timer.
   Duration update_elapsed_time(const WorkerTable& workers, Instant now) {
-    if (!start_time_) start_time_ = now;
+    const Instant last_update_time = std::exchange(last_update_time_, now);
+    if (start_time_) {
+      Instant first_join_time = now;
+      for (const Worker& worker : workers.get_workers()) {
+        if (worker.is_connected()) first_join_time = std::min(first_join_time, worker.join_time);
+      }
+      *start_time_ += std::max(first_join_time - last_update_time, Duration());
+    } else {
+      start_time_ = now;
+    }
     const Instant previous_start_time = *start_time_;
     for (const Worker& worker : workers.get_workers()) {
       if (worker.join_time > previous_start_time && joined_indexes_.insert(worker.index).second) {
@@ -34,6 +44,7 @@ class ShortageTimer {
 
  private:
   std::optional<Instant> start_time_;
+  Instant last_update_time_;
   std::set<WorkerIndex> joined_indexes_;
 };
 

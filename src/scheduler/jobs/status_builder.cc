@@ -21,7 +21,8 @@ std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& 
     if (!worker.is_connected()) continue;
     if (worker.draining) {
       ++draining_count;
-    } else if (!is_usable_worker(cluster, worker)) {
+    } else if (SlotAllocator(cluster, proto::BATCH_TASK, {})
+                   .is_blocked(worker, kPolicy.progress_timeout)) {
       blocked_worker = &worker;
     } else if (!has_memory_for_plan(worker, plan)) {
       ++small_count;

@@ -44,11 +44,11 @@ SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
   return usage;
 }
 
-bool SlotAllocator::is_blocked(const Worker& worker) const {
+bool SlotAllocator::is_blocked(const Worker& worker, Duration timeout) const {
   Usage usage;
   bool has_hung_attempt = false;
   for (const Attempt* attempt : cluster_.attempts.get_attempts_on(worker.index)) {
-    const bool is_hung = cluster_.attempts.is_hung(*attempt);
+    const bool is_hung = cluster_.attempts.is_hung_for(*attempt, timeout);
     has_hung_attempt |= is_hung;
     // A reduce may be waiting for this task, and then keeps its output buffer.
     if (is_hung || (attempt->identity.kind() == proto::REDUCE_TASK && preempts_reducers(kind_))) {
@@ -91,7 +91,7 @@ std::vector<const Worker*> SlotAllocator::list_candidates() const {
 
 bool is_usable_worker(const Cluster& cluster, const Worker& worker) {
   return worker.is_connected() && !worker.draining &&
-         !SlotAllocator(cluster, proto::BATCH_TASK, {}).is_blocked(worker);
+         !SlotAllocator(cluster, proto::BATCH_TASK, {}).is_blocked(worker, kPolicy.hang_timeout);
 }
 
 std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,

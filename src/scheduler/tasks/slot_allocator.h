@@ -17,8 +17,8 @@ class SlotAllocator {
   // Whether the task fits the worker when it is idle.
   bool fits_arena(const Worker& worker) const;
   bool has_free_slot(const Worker& worker) const;
-  // Whether hung attempts leave no slot for the task, so that waiting for the worker is futile.
-  bool is_blocked(const Worker& worker) const;
+  // Whether attempts that have hung for `timeout` leave no slot for the task.
+  bool is_blocked(const Worker& worker, Duration timeout) const;
   // Returns the responsive workers with a free slot: least loaded first, then for maps those with
   // the least scratch in use, and then one worker of each host before a second.
   std::vector<const Worker*> list_candidates() const;
@@ -40,7 +40,8 @@ class SlotAllocator {
 };
 
 // Whether plans and waits may count on the worker: it is connected, is not draining, and has a slot
-// without a hung attempt. A suspect worker counts, because it may only be paused.
+// whose attempt has not hung for hang_timeout. A suspect worker counts, because it may only be
+// paused.
 bool is_usable_worker(const Cluster& cluster, const Worker& worker);
 
 // Returns, for each worker of a large cluster, whether other usable workers already

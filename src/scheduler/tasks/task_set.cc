@@ -94,16 +94,16 @@ bool TaskSet::lacks_arena(const Worker& worker, uint32_t task_index) const {
 }
 
 bool TaskSet::is_hung_on(const Worker& worker, uint32_t task_index) const {
-  const ServingMonitor& serving = cluster_.health.get_serving();
-  return (serving.is_stalled(worker.index) && serving.is_probe_hung(worker.index)) ||
+  return cluster_.health.get_serving().is_disk_unresponsive(worker.index) ||
          std::ranges::any_of(get_attempts(task_index), [&](const Attempt* attempt) {
-           return attempt->worker_index == worker.index && cluster_.attempts.is_hung(*attempt);
+           return attempt->worker_index == worker.index &&
+                  cluster_.attempts.is_hung_for(*attempt, kPolicy.hang_timeout);
          });
 }
 
 bool TaskSet::can_take_tasks(const Worker& worker) const {
   return worker.is_connected() && !worker.draining && slots_.fits_arena(worker) &&
-         !slots_.is_blocked(worker);
+         !slots_.is_blocked(worker, kPolicy.hang_timeout);
 }
 
 bool TaskSet::can_await_departed_worker(uint32_t task_index) const {
@@ -206,7 +206,9 @@ bool TaskSet::try_assign_required_task(const Worker& worker,
       for (const Worker& other : cluster_.workers.get_workers()) {
         if (!is_new || best->second == Rating::kPreferred) break;
         const Rating other_rating = rate_worker(other, task_index);
-        if (other_rating < best->second && !slots_.is_blocked(other)) best->second = other_rating;
+        if (other_rating < best->second && !slots_.is_blocked(other, kPolicy.progress_timeout)) {
+          best->second = other_rating;
+        }
       }
       // The reason for which a worker is avoided holds for the other tasks too.
       if (best->second < rating && rating == Rating::kAvoided) return false;
@@ -470,7 +472,9 @@ bool TaskSet::needs_attempt_on_other_host(uint32_t task_index) const {
 bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
   const TaskFailures& failures = failures_.at(task_index);
   const AttemptTable::AttemptList& attempts = get_attempts(task_index);
-  const auto is_hung = [&](const Attempt* attempt) { return cluster_.attempts.is_hung(*attempt); };
+  const auto is_hung = [&](const Attempt* attempt) {
+    return cluster_.attempts.is_hung_for(*attempt, kPolicy.hang_timeout);
+  };
   return failures.count >= kPolicy.max_task_failures && std::ranges::all_of(attempts, is_hung) &&
          std::ranges::all_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
            return !can_take_tasks(worker) || lacks_arena(worker, task_index) ||

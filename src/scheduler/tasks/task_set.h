@@ -116,7 +116,7 @@ class TaskSet {
     return arena_failures_;
   }
   bool lacks_arena(const Worker& worker, uint32_t task_index) const;
-  // Whether the worker can give no result: its attempt of the task hangs, or its disk is stalled.
+  // Whether the worker's attempt of the task, or its disk, has hung for hang_timeout.
   bool is_hung_on(const Worker& worker, uint32_t task_index) const;
 
   // Returns the message of the storage outage that tasks are failing on, if there is one.
