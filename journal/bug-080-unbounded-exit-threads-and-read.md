@@ -1,6 +1,8 @@
 # Bug 80: a blocked task, a failed thread creation and a read of many outputs are not handled
 
-State: fixed
+State: partly fixed
+
+Known issue: `read` needs about 3 MiB of memory for each output, and the Python reader keeps the sources of all of them. Read fewer outputs at once, or merge them with a job.
 
 Found by the model tester "design", by reading, on 2b3457f.
 
@@ -19,6 +21,8 @@ Threads: `run_in_parallel` continues with the threads that it has. Every other t
 Blocked task: a worker that ends without a signal destroys its service on another thread, waits 2 s for it, and exits with its own status and error.
 
 Many outputs: `read` and `ranges` load the sources in batches of 192 MiB of input lists, and compare each pair of batches. Afterwards they keep only the sources with the URL of a missing file. A limit with a refusal was rejected, since it would refuse reads that work. The pages of a checksum file are freed after its last range. Each output still takes its manifest and 2 MiB of read-ahead, as in any merge. The Python reader is unchanged.
+
+The model tester "limits2" (find 4, on 63691c1) measured 590 MiB for a read of 200 outputs: each merged stream has at least 2 MiB of read-ahead. That is not attempted. `test_memory_of_a_read_does_not_grow_with_the_number_of_outputs` is its expected failure, marked `large`.
 
 ## Cost
 
