@@ -113,7 +113,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [14](bug-014-resorted-night-drops-skipped-copy.md) | Sorting a night again drops a file that the next night had skipped | fixed |
 | [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | fixed |
 | [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
-| [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | partly fixed |
+| [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | fixed |
 | [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | fixed |
 | [19](bug-019-verify-ignores-replaced-duplicate.md) | `verify --input` passes although a replaced duplicate's records are in no output | fixed |
 | [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
@@ -168,7 +168,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [69](bug-069-state-readable-by-others.md) | Every local user can read sort keys in the state log | fixed |
 | [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | fixed |
 | [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | fixed |
-| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | fixed |
+| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | partly fixed |
 | [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | fixed |
 | [74](bug-074-forked-python-child-hangs.md) | A forked Python child never exits | fixed |
 | [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | fixed |
@@ -176,7 +176,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [77](bug-077-stale-pid-file.md) | After a reboot, start_host.sh can exit 0 without workers | fixed |
 | [78](bug-078-losses-postpone-shortage.md) | Each lost worker postpones the failure of a job that cannot fit | fixed |
 | [79](bug-079-unreadable-log-segment.md) | A partly stored log segment blocks all jobs, and submit hides a failure | partly fixed |
-| [80](bug-080-unbounded-exit-threads-and-read.md) | A blocked task, a failed thread creation and a read of many outputs are not handled | fixed |
+| [80](bug-080-unbounded-exit-threads-and-read.md) | A blocked task, a failed thread creation and a read of many outputs are not handled | partly fixed |
 | [81](bug-081-preparation-without-mount.md) | One `--prepare` while the input is unmounted deletes the day's runs | fixed |
 | [82](bug-082-lost-runs-count-as-scratch.md) | Lost runs of a stopped job count as used scratch | fixed |
 | [83](bug-083-neighbouring-output-refuses-repeat.md) | A repeat exits 2 once a neighbouring night's output appears or is deleted | fixed |
@@ -186,22 +186,22 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [87](bug-087-missing-alerts.md) | No alert fires for an omitted file or a refused night | partly fixed |
 | [88](bug-088-s3-glob-fails-during-job.md) | On S3, a glob cannot read finished nights while a matching job is unfinished | fixed |
 | [89](bug-089-short-outage-fails-job.md) | A short outage fails a job in a listing, or after an earlier outage | fixed |
-| [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | open |
-| [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | open |
-| [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | open |
+| [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | fixed |
+| [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | fixed |
+| [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | partly fixed |
 | [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | open |
 | [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | open |
 | [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | open |
-| [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | open |
+| [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
 | [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | open |
 | [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | open |
 | [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | open |
 | [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | open |
-| [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | open |
-| [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | open |
-| [103](bug-103-named-link-loses-extension.md) | A named link to a compressed file is refused | open |
-| [104](bug-104-foreign-manifest.md) | Another program's _manifest.json refuses the input | open |
-| [105](bug-105-remaining-ranges-refused.md) | The remaining ranges of a damaged output are refused as duplicates | open |
+| [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | fixed |
+| [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | fixed |
+| [103](bug-103-named-link-loses-extension.md) | A named link to a compressed file is refused | fixed |
+| [104](bug-104-foreign-manifest.md) | Another program's _manifest.json refuses the input | fixed |
+| [105](bug-105-remaining-ranges-refused.md) | The remaining ranges of a damaged output are refused as duplicates | fixed |
 | [106](bug-106-upload-refuses-plain-objects.md) | On S3, an unfinished upload makes --prepare refuse objects without an extension | fixed |
 | [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | partly fixed |
 | [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
@@ -209,7 +209,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | partly fixed |
 | [111](bug-111-read-exits-2-after-records.md) | `read` exits 2 after it has written records | fixed |
 | [112](bug-112-python-follows-moved-link.md) | Python reports damage when a link to the output moves | fixed |
-| [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | open |
+| [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | fixed |
 | [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | fixed |
 | [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
 | [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | fixed |
@@ -231,7 +231,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [132](bug-132-empty-file-refuses-repeat.md) | An empty file makes a night's repeat exit 2 once the next night exists | fixed |
 | [133](bug-133-removed-file-warns-permanently.md) | Removing a duplicate or moving a misfiled file leaves a correct night at status 4 | open |
 | [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | open |
-| [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | open |
+| [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | fixed |
 | [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | open |
 | [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
@@ -249,24 +249,24 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [150](bug-150-python-empty-ca-bundle.md) | With an empty `AWS_CA_BUNDLE`, Python accepts any certificate | fixed |
 | [151](bug-151-python-uses-proxy.md) | The Python reader uses `http_proxy` | fixed |
 | [152](bug-152-python-prints-session-token.md) | Python prints a session token that ends in CR, and raises unlisted exceptions | fixed |
-| [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | open |
-| [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | open |
+| [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | fixed |
+| [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | fixed |
 | [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | open |
 | [156](bug-156-aws-config-misparsed.md) | The program misparses two forms of the AWS configuration | fixed |
 | [157](bug-157-script-host-without-mount.md) | A nightly command on a host without the outputs' mount excludes nothing | fixed |
 | [158](bug-158-emptied-file-is-not-listed.md) | A file that is emptied, or overwritten with a sorted file, after the seal is in no list | fixed |
 | [159](bug-159-attached-record-count-is-dropped.md) | `submit --expect-records` exits 0 for another count after it attached to a job | fixed |
-| [160](bug-160-scratch-unmount-leaks-runs.md) | A short absence of the scratch mount leaks every run | open |
+| [160](bug-160-scratch-unmount-leaks-runs.md) | A short absence of the scratch mount leaks every run | fixed |
 | [161](bug-161-failed-urgent-job-keeps-scratch.md) | A failed urgent job fails the job that it suspended | partly fixed |
 | [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | fixed |
 | [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
 | [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
 | [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | open |
-| [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | open |
+| [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
-| [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
-| [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | open |
-| [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | open |
+| [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | fixed |
+| [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | fixed |
+| [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | partly fixed |
 | [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
 | [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | partly fixed |
 | [173](bug-173-late-outputs-of-linked-night.md) | --exclude-sorted misses the late outputs of a night that is a symbolic link | fixed |
@@ -274,4 +274,6 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
 | [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
 | [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | fixed |
+| [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
+| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
