@@ -1,6 +1,8 @@
 # Bug 15: a late job publishes after its night was sorted again
 
-State: fixed
+State: partly fixed
+
+Known issue: On S3, a late job whose commit was already decided, and then interrupted by a takeover or an outage, is still published if its night is deleted meanwhile, so its records can be in two outputs. The job and its readers usually warn. Let a night's jobs end before deleting it, or delete the late output too and repeat the nightly command.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -23,8 +25,8 @@ repeated command takes the present outputs, and keeps the ranges if the job's fi
 unsorted.
 
 The listing alone would not do: a night that is sorted again without a withdrawn file shows no
-overlap. Commit times would depend on clocks. A decided commit is withdrawn in this case, since no
-repetition could publish it.
+overlap. Commit times would depend on clocks. A decided commit is withdrawn in this case only if no
+publisher can still complete it (see below).
 
 The late outputs that a named output implies are pinned too. The first fix missed them (model tester
 "identity", find 9; `test_late_job_fails_once_an_earlier_late_output_is_deleted`).
@@ -35,12 +37,25 @@ The model tester "core2" found two more faults (finds 1, 7, 8 and 10):
   publication now starts within 2 s of a check, or the check is repeated. After a repetition, the
   next wait may be twice as long as the last, so that a slow log cannot prevent the commit. A change
   during the publication itself, which on S3 retries for 30 s, is still not seen.
-- The withdrawal of a decision kept the files, on S3 even after `cancel`, in case a manifest had been
-  written and moved. An old leader then published the failed or cancelled job, or the files stayed
-  for ever and failed every glob. Such a job's files are now deleted before its failure is reported,
-  which stops that leader; if it was faster, the cleanup finds its manifest, and the job succeeds. A
-  repeat starts a new job. No trace shows whether a manifest was written, so this gives up one that
-  was moved before its job reported success, if its excluded output is gone too.
+- An old leader published a job whose decision its successor had withdrawn. On POSIX, the staging
+  directory is now deleted before the failure is reported, which stops that leader; if it was faster,
+  the cleanup finds its manifest, and the job succeeds. A repeat starts a new job.
+
+On S3, two forms of the withdrawal failed:
+
+- Keeping the files let an old leader publish the cancelled job, or failed every glob for ever.
+- Deleting them lost data (model tester "commit2"). Nothing shows whether a manifest was written and
+  moved, so the files of a published output were deleted, and a delayed PUT listed deleted files. A
+  job with a second decision still kept its files, and was published after `cancel`.
+
+A store can neither stop a publisher nor show its trace, so the rule of 1.2 applies again: a decision
+whose ranges are intact is completed, and `cancel` is refused. The output gets an `input_warning`,
+unless the old leader's manifest is first. A job whose files were deleted with its night still fails,
+and no file of a decision is deleted. A marker at the manifest's key was rejected, because a user
+deletes it with the night.
+
+The same tester found that an excluded manifest that was merely unreadable after a takeover
+discarded all ranges. Such a decision is now completed with that warning on either storage.
 
 ## Cost
 
@@ -62,3 +77,9 @@ nightly command now submits only after the late job has ended; without that wait
 `test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits` and
 `test_old_leader_does_not_publish_a_superseded_job` found a published output
 before the later fixes.
+
+`test_successor_deletes_no_file_of_a_late_output_whose_manifest_was_moved` found the files deleted;
+`test_decision_that_an_old_leader_can_publish_is_not_withdrawn` and
+`test_unreadable_exclusion_discards_no_decided_range` found the job failed. The S3 forms of
+`test_old_leader_does_not_publish_a_superseded_job` are now the expected failures in
+`tests/known_bugs/test_known_superseded_commit.py`.

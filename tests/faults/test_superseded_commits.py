@@ -3,19 +3,9 @@
 import pytest
 
 from support.checker import check_no_output, check_output
+from support.commits import create_late_job, pause_leader_in_publication, sort_locally
 from support.gated_job import GatedJob
 from support.records import Job, create_job, make_records
-
-
-def pause_leader_in_publication(cluster, job, point):
-    """Returns the leader, paused at `point`, and the job's id. No worker is left."""
-    cluster.reserve_standby_address()
-    leader = cluster.start_coordinator(faults=f"{point}=stop@1,publish.done=sleep:0")
-    [worker] = cluster.start(1)
-    job_id = cluster.submit_job(job)
-    leader.wait_for_pause()
-    worker.kill()
-    return leader, job_id
 
 
 def resume_publication(leader):
@@ -104,10 +94,6 @@ def start_late_job(cluster):
     return night, late
 
 
-def sort_locally(cluster, job):
-    cluster.run_command("sort", "--workers", 1, *job.get_options())
-
-
 @pytest.mark.parametrize("change", ["deleted", "sorted_again", "withdrawn"])
 def test_late_job_fails_once_its_night_is_superseded(cluster, storage, change):
     night, late = start_late_job(cluster)
@@ -139,15 +125,9 @@ def test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits(cluster
     cluster.run_client("cancel", late.job_id)
 
 
-@pytest.mark.all_storages
 @pytest.mark.parametrize("point", ["publish.start", "publish.manifest"])
 def test_old_leader_does_not_publish_a_superseded_job(cluster, storage, point):
-    night = create_job(storage, make_records(1000), output="night")
-    sort_locally(cluster, night)
-    records = make_records(1000, seed=7)
-    storage.write_file("input/late.dat", records.tobytes())
-    late = Job(storage, records, output="night-late-1",
-               options=("--exclude-sorted", storage.get_url("night")))
+    late = create_late_job(cluster)
     leader, job_id = pause_leader_in_publication(cluster, late, point)
     storage.delete_directory("night")
     cluster.start_coordinator()
@@ -157,6 +137,67 @@ def test_old_leader_does_not_publish_a_superseded_job(cluster, storage, point):
     check_no_output(late)
     assert cluster.run_client("cancel", job_id)["cleaned_up"]
     assert storage.list_files(late.output) == []
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_successor_deletes_no_file_of_a_late_output_whose_manifest_was_moved(cluster, storage):
+    late = create_late_job(cluster)
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator(faults="publish.done=stop@1")
+    cluster.start(1)
+    job_id = cluster.submit_job(late)
+    leader.wait_for_pause()
+    leader.kill()
+    manifests = {path: storage.read_file(path)
+                 for path in ("night/_manifest.json", "night-late-1/_manifest.json")}
+    for path in manifests:
+        storage.delete_file(path)
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id, expected_status=None)
+    cluster.run_client("cancel", job_id, expected_status=None)
+    cluster.wait_for_status(job_id, lambda status: status["cleaned_up"])
+    for path, content in manifests.items():
+        storage.write_file(path, content)
+    check_output(late, is_cleaned_up=False)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_decision_that_an_old_leader_can_publish_is_not_withdrawn(cluster, storage):
+    late = create_late_job(cluster)
+    leader, job_id = pause_leader_in_publication(cluster, late, "publish.metadata")
+    storage.delete_directory("night")
+    cluster.start_coordinator()
+    assert "since the commit decision" in cluster.wait_for_job(job_id)["input_warning"]
+    cluster.run_client("cancel", job_id, expected_status=1)
+    leader.resume()
+    assert leader.terminate() == 0  # It first finishes its storage operations.
+    check_output(late, is_cleaned_up=False)
+
+
+@pytest.mark.all_storages
+def test_decided_late_job_fails_if_its_files_were_deleted_with_its_night(cluster, storage):
+    late = create_late_job(cluster)
+    leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
+    leader.kill()
+    for path in storage.list_files(""):
+        if "night" in path:
+            storage.delete_file(path)
+    cluster.start_coordinator()
+    cluster.start(1)
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "input_changed"
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
+    assert storage.list_files(late.output) == []
+
+
+@pytest.mark.all_storages
+def test_unreadable_exclusion_discards_no_decided_range(cluster, storage):
+    late = create_late_job(cluster)
+    leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
+    leader.kill()
+    storage.write_file("night/_manifest.json", b"{")
+    cluster.start_coordinator()
+    assert "night/_manifest.json" in cluster.wait_for_job(job_id)["input_warning"]
+    check_output(late, is_cleaned_up=False)
 
 
 def test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files(cluster, storage):

@@ -1,5 +1,6 @@
 #include "scheduler/jobs/output_commit.h"
 
+#include <algorithm>
 #include <set>
 
 #include "proto/job_error.h"
@@ -42,6 +43,23 @@ Status find_exclusion_change(const OutputResult& check) {
   if (!check.input_changes.ok() || check.input_changes->sorted_url.empty()) return {};
   const std::string& url = check.input_changes->sorted_url;
   return make_path_error(StatusCode::kAlreadyExists, url, "another output now holds input={}", url);
+}
+
+// Whether the job's logged decision is published in spite of `change`, the error of its exclusions.
+// A store cannot stop an earlier publisher, and shows no trace of a manifest that was moved.
+bool is_decision_final(const proto::JobRecord& job, const Status& change) {
+  if (!job.commit_decided()) return false;
+  if (!proto::is_published_in_place(job)) {
+    // A withdrawal discards the job's work, which an unreadable manifest does not justify.
+    return !absl::IsInvalidArgument(change) && !absl::IsFailedPrecondition(change) &&
+           !absl::IsAlreadyExists(change);
+  }
+  // After a revocation, no publisher can complete the decision.
+  const std::set<uint64_t> hashes(job.committed_url_hashes().begin(),
+                                  job.committed_url_hashes().end());
+  return hashes.empty() || std::ranges::all_of(job.accepted_files(), [&](const auto& entry) {
+           return hashes.contains(proto::hash_committed_url(entry.second.url()));
+         });
 }
 
 void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {
@@ -198,20 +216,19 @@ void OutputCommit::handle_check(const OutputResult& check) {
                                          *std::move(difference), job_.job.request().output_url());
     return job_.error->set_retryable(false);
   }
-  if (const Status change = find_exclusion_change(check); !change.ok()) {
+  const Status change = find_exclusion_change(check);
+  if (!change.ok() && !is_decision_final(job_.job, change)) {
     job_.error = proto::create_job_error(
         proto::ErrorCode::kInputChanged,
         fmt::format("--exclude-sorted has changed since the job was submitted: {}; cancel the job "
                     "if its files were sorted again or withdrawn, or else repeat its command",
                     get_message(change)),
         get_attached_path(change));
-    // No repetition could publish this decision, and the job could never be cancelled. Only the
-    // deletion of its files stops an earlier publisher. Those of an earlier publication stay.
-    needs_release_ = job_.job.commit_decided();
-    if (needs_release_) {
-      withdraw_commit(
-          /*clears_committed_urls=*/is_only_decision_ || job_.job.publication_index() == 0);
-    }
+    // No repetition could publish this decision, and the job could never be cancelled. On POSIX,
+    // the deletion of the staging directory stops an earlier publisher, and no output depends on
+    // it.
+    needs_release_ = job_.job.commit_decided() && !proto::is_published_in_place(job_.job);
+    if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
     return;
   }
   // The seal has confirmed the input, so this listing only informs the user.
@@ -226,6 +243,12 @@ void OutputCommit::handle_check(const OutputResult& check) {
     *late_files_.mutable_late_files() = job_.job.late_files();
     late_files_.set_input_warning("late files are unknown until the job is submitted again: " +
                                   get_message(check.input_changes.status()));
+  }
+  if (!change.ok()) {
+    late_files_.set_input_warning(fmt::format(
+        "--exclude-sorted has changed or become unreadable since the commit decision: {}; delete "
+        "this output if its files were sorted again or withdrawn",
+        get_message(change)));
   }
   listing_expiry_time_ = check.listing_expiry_time;
   check_time_ = job_.context.get_now();
