@@ -26,6 +26,8 @@ The model tester "readers" (find 1) showed a regression: a merge listed a file t
 
 The model tester "merges" (find 6) showed that a month's older `b.dat` hid the omitted `b.dat.part` of its late output. An older output now holds a file only if its job followed that of the output that lacks it; a date is not enough (`test_older_file_does_not_hide_an_omitted_upload_of_its_name`). Finds 2 and 3 were false warnings, for two months of one cumulative input and for a merge of months with a night's late output. A manifest now records the version of each late file ([bug 141](bug-141-reused-url-hides-omitted-file.md)), which identifies it in any output.
 
+The model tester "warnings2" (find 1) showed a regression: releases 1.1 and 1.2 could not read an output with 40,000 late files, because they keep an unknown member in memory, up to 32 MiB. `late_file_details` now ends at 24 MiB by their count, which is about 17,000 files. Any further file is only in `late_files`, and readers treat it as one that 1.2 listed: they cannot recognize it by its version, or as a copy. A file of its own was rejected, since it would change the layout of an output. `docs/manifest.schema.json` now has the member.
+
 ## Cost
 
 The commit of a month's merge lists every night's input directory that still exists, not only the first night's, and reads only files that match no source by version. The manifest and the job's record have optional new fields; no format version changes. A merge that 1.2 published keeps its empty lists.
@@ -37,3 +39,5 @@ In `tests/integration/test_merge_warnings.py`: `test_merge_inherits_the_lists_of
 `test_merge_does_not_report_a_repaired_file_that_it_holds`, `test_unfinished_night_is_not_reported_where_a_merge_holds_it` and `test_repaired_file_in_a_dated_directory_may_be_sorted_by_any_job` failed before that change. Its script passes in all three forms.
 
 `test_two_months_do_not_report_a_late_file_that_the_second_holds` and `test_merge_of_a_month_recognizes_the_late_output_of_a_night` in `tests/integration/test_reused_names.py` had the false warning before the versions were recorded.
+
+`ManifestTest.LateFileDetailsFitIntoTheMemoryLimitOfEarlierReleases` fails without the limit. The script of "warnings2" passes with the programs of 1.0, 1.1 and 1.2.

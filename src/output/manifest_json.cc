@@ -1,4 +1,5 @@
 // The JSON form of the manifest.
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 
 #include "base/units.h"
@@ -13,6 +14,11 @@ namespace {
 constexpr uint64_t kMaxRangeCount = 1'000'000;
 // Keeps a list of short URLs, each of which needs a string object, to 256 MiB.
 constexpr uint64_t kMaxUrlCount = 4'000'000;
+
+// Releases 1.1 and 1.2 refuse a manifest whose unknown members take 32 MiB, counting 128 bytes for
+// each value beside its text. An element of late_file_details has up to nine values.
+constexpr size_t kMaxLateFileDetailBytes = 24 * kMiB;
+constexpr size_t kLateFileOverheadBytes = 1200;
 
 // The only version whose manifests have no checksum. Any other has lost it.
 constexpr std::string_view kUncheckedProgramVersion = "1.0.0";
@@ -65,6 +71,21 @@ OutputJson encode_late_file(const LateFile& file) {
           {"version", encode_bytes(file.version)},
           {"output", encode_bytes(file.output_url)},
           {"is_copy", file.is_copy}};
+}
+
+// Returns those of `files` that fit into kMaxLateFileDetailBytes. A URL keeps all of its entries or
+// none, since readers take the entries that it has for complete.
+std::vector<LateFile> limit_late_file_details(std::vector<LateFile> files) {
+  absl::flat_hash_set<std::string> omitted_urls;
+  size_t total_bytes = 0;
+  for (const LateFile& file : files) {
+    // Text that is not UTF-8 is written in hex.
+    total_bytes += kLateFileOverheadBytes +
+                   2 * (file.url.size() + file.version.size() + file.output_url.size());
+    if (total_bytes > kMaxLateFileDetailBytes) omitted_urls.insert(file.url);
+  }
+  std::erase_if(files, [&](const LateFile& file) { return omitted_urls.contains(file.url); });
+  return files;
 }
 
 LateFile decode_late_file(const JsonField& file) {
@@ -131,7 +152,7 @@ std::string serialize_manifest(const Manifest& manifest) {
   write_urls("input_urls", manifest.input_urls, writer);
   writer.add_member("input_list", manifest.input_list_path);
   write_urls("late_files", manifest.late_files, writer);
-  if (const auto& files = manifest.late_file_details; !files.empty()) {
+  if (const auto files = limit_late_file_details(manifest.late_file_details); !files.empty()) {
     writer.add_array("late_file_details", files.size(),
                      [&](size_t index) { return encode_late_file(files[index]); });
   }

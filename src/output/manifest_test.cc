@@ -23,6 +23,23 @@ TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
       file.SerializeAsString());
 }
 
+TEST(ManifestTest, LateFileDetailsFitIntoTheMemoryLimitOfEarlierReleases) {
+  Manifest manifest = make_valid_manifest();
+  for (int index = 0; index < 40'000; ++index) {
+    manifest.late_files.push_back(fmt::format("/scans/2027-03-01/depot-{:06}.dat", index));
+    manifest.late_file_details.push_back({manifest.late_files.back(), 100, "1", "/night"});
+  }
+  manifest.late_file_details.push_back({manifest.late_files.front(), 100, "2", "/night"});
+  const std::string content = serialize_manifest(manifest);
+  const StreamedArray known_arrays[] = {{"late_files", UINT32_MAX, [](const JsonField&) {}}};
+  Status error;
+  EXPECT_TRUE(parse_document(content, known_arrays, error).ok());
+  const Manifest parsed = parse_manifest(content).value();
+  EXPECT_TRUE(parsed.late_files == manifest.late_files);
+  // The first URL has lost its second entry, so it must not keep its first.
+  EXPECT_EQ(parsed.late_file_details.at(0).url, manifest.late_files[1]);
+}
+
 TEST(ManifestTest, IgnoresBlockDigestWithoutBlockChecksums) {
   Manifest manifest = make_valid_manifest();
   manifest.program_version = "1.0.0";

@@ -40,10 +40,10 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
                                              columns="depot=28:8:text", compression="zstd"))
     validator.validate(manifest)
     entry = manifest["ranges"][0]
-    assert set(manifest) == set(schema["properties"]) == {*schema["required"], "columns",
-                                                          "compression", "omitted_files",
-                                                          "removed_sources",
-                                                          *schema["else"]["required"]}
+    # test_late_copies.py covers late_file_details, which is absent if it is empty.
+    assert {*manifest, "late_file_details"} == set(schema["properties"]) == {
+        *schema["required"], "columns", "compression", "omitted_files", "removed_sources",
+        "late_file_details", *schema["else"]["required"]}
     range_schema = schema["$defs"]["range"]
     assert set(entry) == set(range_schema["properties"]) == {*range_schema["required"],
                                                              "block_digest"}
