@@ -24,6 +24,11 @@ A digest also has a hash of the last 16 records, unless they are filler, and two
 
 Reading the larger file's first bytes, to compare their checksum with the smaller one's, was rejected. In a format with filler, all heads are equal, so the coordinator would read the whole night.
 
+The model tester "warnings2" found two faults of the comparison of tails:
+
+- Find 6: a late copy of exactly the last 16 records was sorted, because a file of a head's size was taken for the head of a longer one. A map's digest now always counts as whole.
+- Find 5: the failed job for a refused late copy stayed after the copy was removed, and blocked the month's merge. The fix of bug 135 covers it: a submission that finds nothing to sort cancels that job.
+
 ## What remains
 
 - **One record.** No rule is right. `a.dat` with record `r` and `b.dat` with `r` and more are also an idle and a busy depot with one header record, which must be sorted.
@@ -42,3 +47,5 @@ Up to eight more record hashes for each file, and 34 bytes in its map's result. 
 ## Tests
 
 `test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the case of one record. `tests/integration/test_prepended_copies.py` has growth at the start, for a job, a late job and both readers; before, each sorted or read the records twice. The script of the range copy passes. That of the grown copies fails only for one record.
+
+`test_late_copy_of_exactly_the_last_16_records_is_refused` had exit status 0 before. `test_removal_of_a_refused_late_copy_leaves_no_unfinished_output` fails on the commit that "warnings2" tested. Both of its scripts pass.

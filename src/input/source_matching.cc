@@ -296,13 +296,15 @@ class FileMatcher {
     const size_t source_count = sources.size();
     for (size_t index = 0; index < indexes.size(); ++index) {
       Result<proto::SourceFile>& content = contents[index];
-      if (!content.ok()) content = std::move(*digest++);
+      // A map's digest covers the whole file.
+      const bool was_mapped = content.ok();
+      if (!was_mapped) content = std::move(*digest++);
       matches_[indexes[index]] = {.is_empty = content.ok() && content->size_bytes() == 0,
                                   .error = content.status()};
       if (!content.ok()) content = proto::SourceFile();
       sources.push_back({.file = &*content,
                          .group_index = 1,
-                         .is_head_only = content->size_bytes() == max_bytes});
+                         .is_head_only = !was_mapped && content->size_bytes() == max_bytes});
     }
     const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
     sources.resize(source_count);
