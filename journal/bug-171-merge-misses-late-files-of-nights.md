@@ -31,6 +31,8 @@ The model tester "clients2" (find 6) showed the other side of find 3, a regressi
 
 The model tester "operator2" (find 16) showed that a merge reported a late file which its night had since excluded. An origin now also has the lasting patterns of its night's last output (`test_merge_applies_the_patterns_of_the_last_output_of_a_night`).
 
+The model tester "warnings2" (find 7) showed a regression: a rolling merge, of the previous total and one night, warned of the next night's files, since only direct inputs counted for `is_reused`. An origin of two outputs is now reused also if they are merges, unless one is a late output or a merge of those (`test_rolling_merge_knows_that_its_nights_reuse_a_directory`, which had the warning before). Its script passes.
+
 ## Cost
 
 That of bug 18. The commit of a merge reads the skipped copies of a night's own files that are still in its input. Two false warnings are the price of losing none: a merge of one night warns of the next night's files in a reused directory, and a copy that 1.2 skipped is late if its holder is outside the merge, because 1.2 recorded only its URL.

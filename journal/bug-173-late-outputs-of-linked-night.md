@@ -16,10 +16,14 @@ The coordinator looks for late outputs beside one path of an output: the target 
 
 The client knows both paths, for a glob's matches too. It looks for late outputs beside the other one, by the coordinator's rule, and names them in the request. Resolving a glob's matches instead was rejected: a repeated command would name other URLs than its job of an earlier release.
 
+The model tester "warnings2" showed two remaining cases, both also in 1.2. A late output beside the link was missed if it was published while the job was queued (find 2). A link to a link, or `LINK/.`, hid the paths in between (find 3). The request now has every link through which an output was named (`JobRequest.links`), and each listing searches beside all paths, also before the seal. Both readers follow the whole chain. `verify --input` also excludes the late outputs that the job has covered.
+
 ## Cost
 
-One listing for each linked output, and one `realpath` for each match of a POSIX glob. A late output that appears beside the other path after the command has started is not excluded.
+One listing for each further path of a linked output, in the client and in each listing of the input. One `realpath` and one `readlink` for each POSIX output, and one `readlink` for each input URL. The request and the state have the optional field `links`.
 
 ## Tests
 
 `tests/integration/test_linked_nights.py`: two of the four combinations of link and late output, and the warning, failed on e733443. Both scripts pass.
+
+`test_queued_job_excludes_a_later_output_beside_the_link` and `test_late_output_beside_any_link_of_a_chain_is_found` sorted the late file twice before. Both scripts of "warnings2" pass.

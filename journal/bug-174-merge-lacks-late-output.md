@@ -14,14 +14,20 @@ A merge inherited only what manifests record. Only readers looked for late outpu
 
 ## Fix
 
-A merge looks for the late outputs of each output in its input. It names those that it lacks, and adds their sources to `late_files`, with their versions. The usual rule ends the warning where another output holds them. If it may not list the parent, it looks for `-late-1`.
+A merge looks for the late outputs of each output in its input. It names those that it lacks, and adds their sources to `late_files`, with their versions. The usual rule ends the warning where another output holds them.
 
 Rejected: listing the late output's URL. The warning would stay once that output is moved, or merged twice. A refusal was rejected too, since a month and its late outputs may be merged separately.
 
+The model tester "warnings2" (find 4) showed that a merge stayed silent where a reader warns: for a linked night, a damaged or broken late output, and a second late output in a parent that may not be listed. A merge now uses the readers' search, beside every path of the output ([bug 173](bug-173-late-outputs-of-linked-night.md)). Without a listing, it tries the numbers in order. A late output with an unreadable manifest is itself in `late_files`.
+
+Find 8 was a regression: a merge that read a late output's source from an archive listed it as late. The merge's plain files are now compared with those sources by content.
+
 ## Cost
 
-Each listing of a merge's input lists the parent of each first output once more, and reads the input lists of the late outputs that it lacks.
+Each listing of a merge's input lists the parent of each first output once more, and reads the input lists of the late outputs that it lacks. If it lacks one, it lists the parent a second time, and compares its plain files as a late check does.
 
 ## Tests
 
 `test_merge_without_a_late_output_of_an_archived_night_reports_its_files` in `tests/integration/test_reused_names.py` had an empty list before. The tester's script passes.
+
+These failed before the repairs: `test_merge_of_a_linked_night_reports_its_late_output` (in two of four forms), `test_merge_reports_a_second_late_output_despite_a_fault`, `test_merge_without_a_listing_reports_each_further_late_output` and `test_merge_holds_a_late_file_that_it_reads_from_an_archive`. The three scripts of "warnings2" pass.

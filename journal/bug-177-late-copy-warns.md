@@ -18,10 +18,14 @@ With `skip`, the commit compares its late files with its sources, and marks the 
 
 Under `refuse`, the job would have failed for the copy, and under `keep` it would have sorted it, so both still warn.
 
+The model tester "warnings2" (find 9) showed the same for an empty late file, and for a new file that arrived twice. An empty file now has `is_copy` under every policy. With `skip`, so does one that equals an earlier late file, which is the one that the late job sorts.
+
 ## Cost
 
-With `skip`, the commit reads the head of each late file, and all of a copy.
+With `skip`, the commit reads the head of each late file, and all of a copy. Of several new late files it reads the first 2,049 records, and all of those that start alike. Under any policy it reads the head of each compressed late file.
 
 ## Tests
 
 `test_only_a_copy_that_would_be_skipped_gives_no_warning` in `tests/faults/test_late_copies.py` had the copy's warning before. The tester's script passes.
+
+`test_empty_and_repeated_late_files_give_no_warning_after_the_late_job` failed before the repair. The script of "warnings2" passes.

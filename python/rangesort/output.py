@@ -54,7 +54,7 @@ class SortedOutput:
                     else get_manifest_warnings(self.url, self.manifest))
         messages += check_late_outputs(list(dict.fromkeys(
             [output.directory.url for output in self._outputs]
-            + [output.directory.link_url for output in self._outputs])))
+            + [url for output in self._outputs for url in output.directory.link_urls])))
         for message in messages:
             warnings.warn(message, OutputWarning, stacklevel=2)
 

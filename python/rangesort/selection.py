@@ -56,7 +56,7 @@ def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> li
     shard_index, shard_count = int(selection.shard[0]), operator.index(selection.shard[1])
     deciding_outputs = [output for output in outputs
                         if not is_late_output_url(output.directory.url)
-                        and not is_late_output_url(output.directory.link_url)] or outputs
+                        and not any(map(is_late_output_url, output.directory.link_urls))] or outputs
     begins, ends = (_locate_shard_start(intervals, deciding_outputs, index, shard_count)
                     for index in (shard_index, shard_index + 1))
     return [Interval(interval.output, range(begin, end))

@@ -37,7 +37,7 @@ class Directory(Protocol):
     """Paths are relative to the directory. An absent file raises FileNotFoundError."""
 
     url: str  # Without a trailing slash.
-    link_url: str  # As `url`, but without resolving a symbolic link in the last component.
+    link_urls: list[str]  # The chain of symbolic links from the last component to `url`.
 
     def get_size(self, path: str) -> int:
         ...
@@ -54,9 +54,14 @@ class PosixDirectory:
     def __init__(self, url: str) -> None:
         path = Path(url).expanduser()
         self._root = Path(os.path.realpath(path))
-        self.url = self.link_url = str(self._root)
-        if path.is_symlink():
-            self.link_url = os.path.join(os.path.realpath(path.parent), path.name)
+        self.url = str(self._root)
+        self.link_urls: list[str] = []
+        while path.is_symlink():
+            path = Path(os.path.realpath(path.parent), path.name)
+            if str(path) in self.link_urls:  # A loop.
+                break
+            self.link_urls.append(str(path))
+            path = path.parent / os.readlink(path)
 
     def get_size(self, path: str) -> int:
         return self._locate_file(path).stat().st_size
@@ -84,7 +89,8 @@ class PosixDirectory:
 
 class S3Directory:
     def __init__(self, bucket_and_prefix: str) -> None:
-        self.url = self.link_url = f"s3://{bucket_and_prefix.rstrip('/')}"
+        self.url = f"s3://{bucket_and_prefix.rstrip('/')}"
+        self.link_urls: list[str] = []
         self._bucket, _, self._prefix = f"{bucket_and_prefix.rstrip('/')}/".partition("/")
         with self._translate_errors(""):
             self._client = create_s3_client()

@@ -9,6 +9,7 @@
 #include "client/job_options.h"
 #include "input/excluded_outputs.h"
 #include "input/file_names.h"
+#include "input/late_outputs.h"
 #include "input/url_expansion.h"
 #include "output/record_selection.h"
 #include "storage/extents.h"
@@ -122,50 +123,6 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   return matches;
 }
 
-// Returns the finished late outputs of `first_urls`, which are all in `parent_url`. Without a
-// listing, finds only the first of each that is not in `named_urls`.
-Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url,
-                                                   const std::set<std::string>& first_urls,
-                                                   const std::set<std::string>& named_urls) {
-  const auto is_selected = [&](const std::string& name) {
-    const std::string url = storage::join_url(parent_url, name);
-    return is_late_output_url(url) && first_urls.contains(std::string(get_first_output_url(url)));
-  };
-  std::string prefix = storage::get_base_name(*first_urls.begin());
-  const std::string last_name = storage::get_base_name(*first_urls.rbegin());
-  prefix.erase(std::ranges::mismatch(prefix, last_name).in1, prefix.end());
-  input::ListingBudget budget;
-  RS_ASSIGN_OR_RETURN(const auto reader, input::DirectoryReader::create(parent_url, budget));
-  const Result<input::Entries> entries = reader->read_entries(
-      parent_url,
-      {prefix, is_selected, /*is_shallow=*/true, /*needs_only_names=*/true, /*is_optional=*/true});
-  std::vector<std::string> candidates;
-  if (entries.ok()) {
-    for (const input::Entry& entry : *entries) {
-      if (entry.type == input::Entry::Type::kDirectory) candidates.push_back(entry.file.url);
-    }
-  } else if (is_s3_url(parent_url) ? !absl::IsUnavailable(entries.status())
-                                   : absl::IsPermissionDenied(entries.status()) ||
-                                         absl::IsNotFound(entries.status())) {
-    // A gateway that serves only objects may refuse a listing with any permanent error.
-    for (const std::string& url : first_urls) {
-      uint32_t number = 1;
-      while (named_urls.contains(fmt::format("{}{}{}", url, kLateOutputInfix, number))) ++number;
-      candidates.push_back(fmt::format("{}{}{}", url, kLateOutputInfix, number));
-    }
-  } else {
-    return entries.status();
-  }
-  std::vector<std::string> urls;
-  for (std::string& url : candidates) {
-    const Status status = check_manifest_exists(url);
-    // S3 denies the request for an absent key to a client that may not list it.
-    if (absl::IsNotFound(status) || (absl::IsPermissionDenied(status) && !entries.ok())) continue;
-    urls.push_back(std::move(url));
-  }
-  return urls;
-}
-
 // Returns the URL and the job id, which is empty unless `argument` is pinned.
 std::pair<std::string, std::string> split_pinned_url(const std::string& argument) {
   const size_t offset = argument.rfind(kPinInfix);
@@ -173,21 +130,6 @@ std::pair<std::string, std::string> split_pinned_url(const std::string& argument
   std::string job_id = argument.substr(offset + kPinInfix.size());
   if (!input::is_job_id(job_id)) return {argument, ""};
   return {argument.substr(0, offset), std::move(job_id)};
-}
-
-// Adds the path of `argument` without resolving its last component, if that is a symbolic link.
-void add_link_url(std::string_view argument, const std::string& url, OutputUrls& outputs) {
-  if (is_s3_url(url)) return;
-  argument = argument.substr(0, argument.find_last_not_of('/') + 1);
-  const size_t name_offset = argument.rfind('/') + 1;
-  const std::string_view name = argument.substr(name_offset);
-  const Result<std::string> parent_url =
-      storage::normalize_url(name_offset == 0 ? "." : argument.substr(0, name_offset));
-  if (!parent_url.ok() || name.empty() || name == "." || name == "..") return;
-  std::string link_url = storage::join_url(*parent_url, name);
-  if (link_url == url) return;
-  if (is_late_output_url(link_url)) outputs.linked_late_urls.insert(url);
-  outputs.link_urls.push_back(std::move(link_url));
 }
 
 }  // namespace
@@ -202,7 +144,10 @@ Status add_output_url(std::string_view option_name, const std::string& argument,
   RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
   outputs.urls.push_back(url);
   outputs.job_ids.push_back(job_id);
-  add_link_url(text, url, outputs);
+  for (std::string& link_url : storage::list_link_urls(text)) {
+    if (is_late_output_url(link_url)) outputs.linked_late_urls.insert(url);
+    outputs.link_urls.push_back(std::move(link_url));
+  }
   return absl::OkStatus();
 }
 
@@ -227,8 +172,8 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
       if (match.staging_url.empty() && !match.is_hidden) {
         outputs.urls.push_back(match.url);
         outputs.job_ids.emplace_back();
-        std::string target_url = storage::normalize_url(match.url).value_or(match.url);
-        if (target_url != match.url) outputs.link_urls.push_back(std::move(target_url));
+        const std::vector<std::string> paths = input::list_output_paths(match.url, {});
+        outputs.link_urls.insert(outputs.link_urls.end(), paths.begin() + 1, paths.end());
         ++match_count;
         continue;
       }
@@ -265,7 +210,7 @@ Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::st
     return make_error(StatusCode::kInvalidArgument, "--exclude-sorted takes no URL with {}",
                       kPinInfix);
   }
-  // The coordinator looks for late outputs only beside the paths in `urls`.
+  // The input list records only `urls`, from which `verify` and --inherit-options start.
   proto::JobRequest request;
   request.set_output_url(own_output_url);
   request.mutable_input_options()->set_duplicate_files(duplicate_files);
@@ -299,7 +244,7 @@ Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs) {
   std::vector<std::string> warnings;
   for (const auto& [parent_url, first_urls] : first_urls_by_parent) {
     RS_ASSIGN_OR_RETURN(const auto late_urls,
-                        find_late_outputs(parent_url, first_urls, named_urls));
+                        input::list_late_output_urls(parent_url, first_urls, named_urls));
     for (const std::string& url : late_urls) {
       if (named_urls.contains(url) ||
           named_urls.contains(storage::normalize_url(url).value_or(url))) {

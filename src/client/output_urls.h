@@ -13,8 +13,8 @@ namespace rangesort::client {
 struct OutputUrls {
   std::vector<std::string> urls;
   std::vector<std::string> job_ids;  // For each of `urls`; empty unless its argument is pinned.
-  // The other path of each of `urls` that involves a symbolic link: an argument unresolved, or the
-  // target of a glob's match. Late outputs are named after either path.
+  // The other paths of those of `urls` that involve symbolic links: each link on the way, and the
+  // target of a glob's match. Late outputs are named after any of them.
   std::vector<std::string> link_urls;
   std::set<std::string> linked_late_urls;  // The targets of those that are named OUTPUT-late-N.
   std::vector<std::string> warnings;       // One for each output that a glob leaves out.

@@ -11,6 +11,7 @@
 #include "base/s3_url.h"
 #include "input/file_names.h"
 #include "input/input_selection.h"
+#include "input/late_outputs.h"
 #include "sort/byte_hash.h"
 #include "storage/url.h"
 
@@ -39,15 +40,8 @@ uint32_t hash_source_version(const proto::SourceFile& source) {
   return static_cast<uint32_t>(sort::hash_bytes(std::as_bytes(std::span(text))));
 }
 
-}  // namespace
-
-uint32_t hash_source(const proto::SourceFile& source) {
-  return source.has_digest() ? static_cast<uint32_t>(source.digest().checksum())
-                             : hash_source_version(source);
-}
-
-Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
-                                                    const proto::JobRequest& request) {
+Result<std::vector<ListedOutput>> read_adjacent_late_outputs(const std::string& output_url,
+                                                             const proto::JobRequest& request) {
   const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
   const std::string parent_url = storage::get_parent_url(output_url);
   std::vector<ListedOutput> outputs;
@@ -81,6 +75,30 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
                            "--exclude-sorted {} covers output={}, which cannot be read; restore "
                            "access to it, or remove it: {}",
                            output_url, entry.file.url, get_message(error));
+  }
+  return outputs;
+}
+
+}  // namespace
+
+uint32_t hash_source(const proto::SourceFile& source) {
+  return source.has_digest() ? static_cast<uint32_t>(source.digest().checksum())
+                             : hash_source_version(source);
+}
+
+Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
+                                                    const proto::JobRequest& request) {
+  std::vector<ListedOutput> outputs;
+  absl::flat_hash_set<std::string> target_urls;
+  for (const std::string& path : list_output_paths(output_url, request)) {
+    RS_ASSIGN_OR_RETURN(auto adjacent_outputs, read_adjacent_late_outputs(path, request));
+    for (ListedOutput& output : adjacent_outputs) {
+      RS_ASSIGN_OR_RETURN(std::string target_url, storage::normalize_url(output.url));
+      if (!target_urls.insert(target_url).second) continue;
+      // As the client names it.
+      if (path != output_url) output.url = std::move(target_url);
+      outputs.push_back(std::move(output));
+    }
   }
   return outputs;
 }

@@ -28,8 +28,8 @@ struct ExcludedOutputs {
 // Returns an element of SkippedCopy.source_hashes.
 uint32_t hash_source(const proto::SourceFile& source);
 
-// Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
-// would put a late file into a second output.
+// Returns the finished outputs named OUTPUT-late-*, for each path of OUTPUT. Without them, the
+// advice to exclude OUTPUT would put a late file into a second output.
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
                                                     const proto::JobRequest& request);
 

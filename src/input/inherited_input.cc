@@ -52,6 +52,18 @@ void inherit_origins(std::span<const ListedOutput> outputs,
         origins[url]->set_is_reused(true);
     }
   }
+  // A merge stands for the nights in it. A late output may belong to one of those.
+  absl::flat_hash_map<std::string_view, size_t> first_indexes;  // By origin.
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    const std::set<std::string>& earlier_urls = sources[index].earlier_urls;
+    if (!outputs[index].is_whole || is_late_output_url(outputs[index].url) ||
+        (!earlier_urls.empty() && std::ranges::all_of(earlier_urls, is_late_output_url)))
+      continue;
+    for (const proto::Origin& origin : sources[index].origins) {
+      if (first_indexes.try_emplace(origin.url(), index).first->second != index)
+        origins[origin.url()]->set_is_reused(true);
+    }
+  }
   // A night's last output has the patterns that apply to its late files.
   absl::flat_hash_map<std::string_view, size_t> last_indexes;  // By origin.
   for (size_t index = 0; index < outputs.size(); ++index) {

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/late_output.h"
-#include "input/excluded_outputs.h"
+#include "input/late_outputs.h"
+#include "input/source_matching.h"
 #include "output/missing_files.h"
 #include "proto/file_lists.h"
 #include "proto/input_file.h"
+#include "storage/url.h"
 
 namespace rangesort::input {
 namespace {
@@ -44,50 +46,84 @@ proto::FileLists convert_to_lists(const output::OutputSources& sources,
   return lists;
 }
 
-// A merge needs no permission to list the parent of its outputs. It then finds only -late-1, as a
-// reader does.
-Result<std::vector<ListedOutput>> list_late_outputs(const std::string& output_url) {
-  Result<std::vector<ListedOutput>> outputs = find_late_outputs(output_url, proto::JobRequest());
-  if (outputs.ok() || absl::IsUnavailable(outputs.status())) return outputs;
-  const std::string url = fmt::format("{}{}1", output_url, kLateOutputInfix);
-  Result<output::Manifest> manifest = output::read_manifest(url);
-  RS_RETURN_IF_ERROR(keep_outage(manifest.status()));
-  if (!manifest.ok()) return std::vector<ListedOutput>();
-  return std::vector<ListedOutput>{{url, *std::move(manifest)}};
-}
-
-// Adds the sources of the late outputs of `output_url` that are not in `known_urls` to late_files.
-// The night's input may be archived by now, so no listing would find them.
-Status add_late_sources(const std::string& output_url,
-                        const absl::flat_hash_set<std::string_view>& known_urls,
-                        output::Manifest& manifest, std::vector<std::string>& notices) {
-  RS_ASSIGN_OR_RETURN(const std::vector<ListedOutput> outputs, list_late_outputs(output_url));
-  absl::flat_hash_set<std::string> late_urls(manifest.late_files.begin(),
-                                             manifest.late_files.end());
-  for (const ListedOutput& late : outputs) {
-    if (known_urls.contains(late.url) || late.manifest.record_count == 0) continue;
-    notices.push_back(
-        fmt::format("the input has output={}, but not its late output={}", output_url, late.url));
-    const Result<output::OutputSources> sources = output::read_sources(late.url, late.manifest);
-    RS_RETURN_IF_ERROR(keep_outage(sources.status()));
-    if (!sources.ok()) {
-      manifest.late_files.push_back(late.url);
-      continue;
-    }
-    for (const proto::SourceFile& file : sources->files) {
-      if (late_urls.insert(file.url()).second) manifest.late_files.push_back(file.url());
-      manifest.late_file_details.push_back(
-          {file.url(), proto::get_stored_bytes(file), file.version(), output_url});
+// Returns the late outputs of `output_url` that a reader of `known_urls` would miss, and adds them
+// to `known_urls`. An output whose manifest is unreadable has an empty job_id.
+Result<std::vector<ListedOutput>> list_missing_late_outputs(const std::string& output_url,
+                                                            const proto::JobRequest& request,
+                                                            std::set<std::string>& known_urls) {
+  std::vector<ListedOutput> outputs;
+  for (const std::string& path : list_output_paths(output_url, request)) {
+    const std::string parent_url = storage::get_parent_url(path);
+    // Without permission to list `parent_url`, each search finds one more.
+    for (bool may_have_more = parent_url != path; std::exchange(may_have_more, false);) {
+      RS_ASSIGN_OR_RETURN(const auto urls, list_late_output_urls(parent_url, {path}, known_urls));
+      for (const std::string& url : urls) {
+        const bool is_new = known_urls.insert(storage::normalize_url(url).value_or(url)).second;
+        known_urls.insert(url);
+        if (!is_new) continue;
+        Result<output::Manifest> manifest = output::read_manifest(url);
+        RS_RETURN_IF_ERROR(keep_outage(manifest.status()));
+        may_have_more = manifest.ok();
+        if (manifest.ok() && manifest->record_count == 0) continue;
+        outputs.push_back({url, std::move(manifest).value_or(output::Manifest())});
+      }
     }
   }
+  return outputs;
+}
+
+// Adds the sources of `late`, a late output of `output_url`, to late_files and to `late_sources`.
+// The night's input may be archived by now, so no listing would find them.
+Status add_late_sources(const std::string& output_url, const ListedOutput& late,
+                        output::Manifest& manifest,
+                        std::vector<output::OutputSources>& late_sources) {
+  Result<output::OutputSources> sources = absl::DataLossError("the manifest is unreadable");
+  if (!late.manifest.job_id.empty()) sources = output::read_sources(late.url, late.manifest);
+  RS_RETURN_IF_ERROR(keep_outage(sources.status()));
+  if (!sources.ok()) {
+    manifest.late_files.push_back(late.url);
+    return {};
+  }
+  absl::flat_hash_set<std::string> late_urls(manifest.late_files.begin(),
+                                             manifest.late_files.end());
+  for (const proto::SourceFile& file : sources->files) {
+    if (late_urls.insert(file.url()).second) manifest.late_files.push_back(file.url());
+    manifest.late_file_details.push_back(
+        {file.url(), proto::get_stored_bytes(file), file.version(), output_url});
+  }
+  late_sources.push_back(*std::move(sources));
   return {};
+}
+
+// Returns the files that the job reads, and those of `late_sources` that they equal.
+Result<output::FileVersions> list_read_files(const InputSelection& selection,
+                                             std::span<const output::OutputSources> late_sources,
+                                             uint32_t record_size, const ListingContext& context) {
+  std::vector<FileMatch> matches;
+  if (!late_sources.empty()) {
+    RS_ASSIGN_OR_RETURN(matches, match_files(proto::PinnedInputs(selection.files), late_sources,
+                                             record_size, ReadDepth::kCopies, context));
+  }
+  output::FileVersions read_files;
+  for (size_t index = 0; index < selection.files.size(); ++index) {
+    const proto::InputFile& file = selection.files[index];
+    if (!file.sorted_output_url().empty() || proto::is_empty_file(file) ||
+        selection.bad_files.contains(file.url()))
+      continue;
+    read_files.emplace(file.url(), proto::get_stored_bytes(file), file.version());
+    if (matches.empty() || matches[index].relation != sort::Relation::kEqual) continue;
+    const proto::SourceFile& source = *matches[index].source.file;
+    read_files.emplace(source.url(), proto::get_stored_bytes(source), source.version());
+  }
+  return read_files;
 }
 
 }  // namespace
 
-Result<proto::FileLists> inherit_file_lists(const std::string& output_url,
+Result<proto::FileLists> inherit_file_lists(const proto::JobRequest& request,
                                             const InputSelection& selection,
                                             std::span<const output::OutputSources> sources,
+                                            const ListingContext& context,
                                             std::vector<std::string>& notices) {
   std::vector<output::Manifest> manifests(selection.outputs.size());
   std::ranges::transform(selection.outputs, manifests.begin(), [](const ListedOutput& output) {
@@ -95,20 +131,24 @@ Result<proto::FileLists> inherit_file_lists(const std::string& output_url,
     manifest.ranges = std::vector<output::ManifestRange>();  // Needs no warning about checksums.
     return manifest;
   });
-  absl::flat_hash_set<std::string_view> known_urls = {output_url};
-  for (const ListedOutput& output : selection.outputs) known_urls.insert(output.url);
+  std::set<std::string> known_urls = {request.output_url()};
+  for (const ListedOutput& output : selection.outputs) {
+    known_urls.insert({output.url, storage::normalize_url(output.url).value_or(output.url)});
+  }
+  std::vector<output::OutputSources> late_sources;
   for (size_t index = 0; index < manifests.size(); ++index) {
     const ListedOutput& output = selection.outputs[index];
     if (!output.is_whole || is_late_output_url(output.url)) continue;
-    RS_RETURN_IF_ERROR(add_late_sources(output.url, known_urls, manifests[index], notices));
-  }
-  output::FileVersions read_files;
-  for (const proto::InputFile& file : selection.files) {
-    if (file.sorted_output_url().empty() && !proto::is_empty_file(file) &&
-        !selection.bad_files.contains(file.url())) {
-      read_files.emplace(file.url(), proto::get_stored_bytes(file), file.version());
+    RS_ASSIGN_OR_RETURN(const std::vector<ListedOutput> late_outputs,
+                        list_missing_late_outputs(output.url, request, known_urls));
+    for (const ListedOutput& late : late_outputs) {
+      notices.push_back(
+          fmt::format("the input has output={}, but not its late output={}", output.url, late.url));
+      RS_RETURN_IF_ERROR(add_late_sources(output.url, late, manifests[index], late_sources));
     }
   }
+  RS_ASSIGN_OR_RETURN(const output::FileVersions read_files,
+                      list_read_files(selection, late_sources, request.record_size(), context));
   output::remove_held_files(sources, read_files, manifests);
   proto::FileLists lists;
   size_t warning_count = 0;

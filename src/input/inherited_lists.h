@@ -14,11 +14,12 @@ namespace rangesort::input {
 // Returns the lists in the manifests of `selection.outputs`, without the late and omitted files
 // that another of them holds or that the job reads. `sources` has one element for each output.
 // Adds the outputs' remaining warnings to `notices`.
-// Also adds the sources of their late outputs, other than the job's `output_url`, to late_files.
-// Fails only for an outage.
-Result<proto::FileLists> inherit_file_lists(const std::string& output_url,
+// Also adds the sources of their late outputs, other than the job's own output, to late_files.
+// Searches as a reader does, so needs no permission to list the outputs' parents.
+Result<proto::FileLists> inherit_file_lists(const proto::JobRequest& request,
                                             const InputSelection& selection,
                                             std::span<const output::OutputSources> sources,
+                                            const ListingContext& context,
                                             std::vector<std::string>& notices);
 
 }  // namespace rangesort::input

@@ -1,6 +1,5 @@
 #include "input/input_listing.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -15,6 +14,7 @@
 #include "input/inherited_lists.h"
 #include "input/input_errors.h"
 #include "input/input_selection.h"
+#include "input/late_copies.h"
 #include "input/renamed_files.h"
 #include "input/source_matching.h"
 #include "output/input_list.h"
@@ -77,8 +77,8 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
   }
   std::ranges::move(output::format_unknown_sources(all_sources),
                     std::back_inserter(listing.notices));
-  RS_ASSIGN_OR_RETURN(proto::FileLists lists, inherit_file_lists(request.output_url(), selection,
-                                                                 all_sources, listing.notices));
+  RS_ASSIGN_OR_RETURN(proto::FileLists lists, inherit_file_lists(request, selection, all_sources,
+                                                                 context, listing.notices));
   if (lists.ByteSizeLong() > 0) *listing.provenance.mutable_inherited_lists() = std::move(lists);
   inherit_origins(selection.outputs, all_sources, listing.provenance);
   for (size_t index = 0; index < all_sources.size(); ++index) {
@@ -284,34 +284,6 @@ std::vector<proto::LateFile> describe_late_files(std::span<const std::string> la
     }
   }
   return late_files;
-}
-
-// Marks the late files that `job` would have skipped. No late output will ever hold them.
-Status mark_late_copies(const proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
-                        std::span<proto::LateFile> late_files) {
-  if (late_files.empty() ||
-      job.request().input_options().duplicate_files() != proto::DUPLICATES_SKIP)
-    return {};
-  absl::flat_hash_map<std::string_view, proto::LateFile*> late_files_by_url;
-  for (proto::LateFile& file : late_files) late_files_by_url[file.url()] = &file;
-  std::vector<proto::InputFile> files;
-  std::ranges::copy_if(listed_files, std::back_inserter(files),
-                       [&](const auto& file) { return late_files_by_url.contains(file.url()); });
-  if (files.empty()) return {};
-  const auto& inherited_sources = job.provenance().inherited_sources();
-  output::OutputSources sources{.files = {inherited_sources.begin(), inherited_sources.end()}};
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) {
-    if (file.has_digest()) sources.files.push_back(proto::make_source_file(file));
-  }
-  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
-                      match_files(proto::PinnedInputs(files), {&sources, 1},
-                                  job.request().record_size(), ReadDepth::kCopies, {}));
-  for (size_t index = 0; index < files.size(); ++index) {
-    late_files_by_url.at(files[index].url())
-        ->set_is_copy(matches[index].relation == sort::Relation::kEqual);
-  }
-  return {};
 }
 
 }  // namespace

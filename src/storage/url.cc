@@ -1,6 +1,7 @@
 #include "storage/url.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -105,6 +106,28 @@ Result<std::string> normalize_url(std::string_view text) {
   if (error) return make_errno_error(error.value(), "getcwd", text);
   int link_count = 0;
   return resolve_path("/", path, link_count);
+}
+
+std::vector<std::string> list_link_urls(std::string_view text) {
+  constexpr std::string_view kFileScheme = "file://";
+  std::vector<std::string> urls;
+  if (is_s3_url(text)) return urls;
+  if (absl::StartsWithIgnoreCase(std::string(text), std::string(kFileScheme)))
+    text.remove_prefix(kFileScheme.size());
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(text, error);
+  while (urls.size() < kMaxSymbolicLinkCount) {
+    while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".")) {
+      path = path.parent_path();
+    }
+    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    if (error) break;
+    const Result<std::string> parent_url = normalize_url(path.parent_path().native());
+    if (!parent_url.ok()) break;
+    urls.push_back(join_url(*parent_url, path.filename().native()));
+    path = *parent_url / target;
+  }
+  return urls;
 }
 
 }  // namespace rangesort::storage

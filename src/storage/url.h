@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/s3_url.h"
 #include "base/status.h"
@@ -27,5 +28,9 @@ bool is_below_url(std::string_view url, std::string_view directory_url);
 // empty text, another scheme, an invalid bucket name, or an S3 key with an empty, `.` or `..`
 // component.
 Result<std::string> normalize_url(std::string_view text);
+
+// Returns the chain of symbolic links from the last component of `text`, other than `.`, to
+// normalize_url(text). Only their parents are resolved. Empty if that component is no link.
+std::vector<std::string> list_link_urls(std::string_view text);
 
 }  // namespace rangesort::storage

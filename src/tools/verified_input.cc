@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "base/late_output.h"
 #include "input/file_names.h"
 #include "input/input_listing.h"
 #include "output/input_list.h"
@@ -42,6 +43,18 @@ std::set<std::string> list_omitted_urls(const output::Manifest& manifest,
   return urls;
 }
 
+// The job may have found a late output beside a symbolic link, which its options do not record.
+void add_covered_late_outputs(output::InputList& list) {
+  if (!list.provenance) return;
+  for (const proto::Exclusion& exclusion : list.provenance->exclusions()) {
+    const std::string& url = exclusion.output_url();
+    const auto& urls = list.options.excluded_output_urls();
+    if (is_late_output_url(url) && std::ranges::count(urls, url) == 0 &&
+        std::ranges::count(urls, get_first_output_url(url)) == 0)
+      list.options.add_excluded_output_urls(url);
+  }
+}
+
 // Without an exclusion, more records are expected, so this cannot hide a missing one.
 void remove_deleted_outputs(proto::InputOptions& options, VerifyReport& report) {
   for (const std::string& url : std::exchange(*options.mutable_excluded_output_urls(), {})) {
@@ -73,7 +86,10 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   request.set_allow_empty(true);
   Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(keep_outage(list.status()));
-  if (list.ok()) *request.mutable_input_options() = std::move(list->options);
+  if (list.ok()) {
+    add_covered_late_outputs(*list);
+    *request.mutable_input_options() = std::move(list->options);
+  }
   remove_deleted_outputs(*request.mutable_input_options(), report);
   // A merge inherits more omitted files than it may omit. Any other bad file is a problem below.
   request.mutable_input_options()->set_max_bad_file_count(std::max<uint64_t>(

@@ -1,8 +1,12 @@
 """A copy that arrives between the seal and the commit adds no missing records."""
 
+import json
+
+import jsonschema
 import pytest
 
 from support.checker import read_manifest
+from support.cluster import REPOSITORY
 from support.inputs import InputTree
 from support.reader_warnings import list_warnings
 
@@ -29,3 +33,33 @@ def test_only_a_copy_that_would_be_skipped_gives_no_warning(cluster, policy, has
     for output in ("night", "month"):
         warnings = list_warnings(cluster, tree.get_url(output))
         assert [line.rpartition("/")[2] for line in warnings] == expected_names
+
+
+@pytest.mark.parametrize("policy", ["skip", "refuse"])
+def test_empty_and_repeated_late_files_give_no_warning_after_the_late_job(cluster, policy):
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    options = ["--duplicate-files", policy]
+    job = tree.create_job(["in"], "night", options=options)
+    cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.late_files", "block")
+    tree.write_files("in/b.dat", "in/c.dat")
+    for name in ("idle.dat", "idle2.dat.gz"):
+        tree.write_records(f"in/{name}", tree.records["in/b.dat"][:0])
+    if policy == "skip":
+        tree.write_records("in/repeat.dat.gz", tree.records["in/b.dat"])
+    gate.open()
+    tree.submit(job, expected_status=0)
+    details = read_manifest(job)["late_file_details"]
+    schema = json.loads((REPOSITORY / "docs/manifest.schema.json").read_text())
+    jsonschema.validate(read_manifest(job), schema)
+    assert set(details[0]) == set(schema["$defs"]["late_file"]["properties"])
+    assert [file["url"] for file in details if not file["is_copy"]] == [
+        tree.get_url("in/b.dat"), tree.get_url("in/c.dat")]
+    assert list_warnings(cluster, tree.get_url("night"))
+    tree.sort(["in"], "night-late-1", ["in/b.dat", "in/c.dat"],
+              [*options, "--exclude-sorted", tree.get_url("night")])
+    assert list_warnings(cluster, tree.get_url("night"), tree.get_url("night-late-1")) == []

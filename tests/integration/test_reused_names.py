@@ -227,3 +227,26 @@ def test_merge_applies_the_patterns_of_the_last_output_of_a_night(tree):
     run_job(tree, ["scans"], "sorted/01-late-10", "sorted/01")
     tree.write_files("scans/replay.dat")
     assert run_job(tree, ["sorted/*"], "ended")["late_files"] == [tree.get_url("scans/replay.dat")]
+
+
+def test_rolling_merge_knows_that_its_nights_reuse_a_directory(tree):
+    for index in (1, 2, 3):
+        tree.write_files(f"inbox/{index}.dat")
+        run_job(tree, ["inbox"], f"night-{index}")
+        tree.storage.delete_directory("inbox")
+        tree.write_files(f"inbox/{index + 1}.dat" if index == 3 else "unrelated.dat")
+        run_job(tree, [f"total-{index - 1}"] * (index > 1) + [f"night-{index}"], f"total-{index}")
+    assert read_warnings(tree, "total-3") == ""
+    run_job(tree, ["total-1"], "one-night")
+    assert "may be incomplete" in read_warnings(tree, "one-night")
+
+
+def test_merge_holds_a_late_file_that_it_reads_from_an_archive(tree):
+    tree.write_files("scans/a.dat")
+    run_job(tree, ["scans"], "night")
+    tree.write_files("scans/b.dat")
+    run_job(tree, ["scans"], "night-late-1", "night")
+    tree.move_file("scans/b.dat", "archive/b.dat")
+    tree.write_files("other/b.dat")
+    assert run_job(tree, ["night", "archive"], "month")["late_files"] == []
+    assert run_job(tree, ["night", "other"], "mixed")["late_files"] == [tree.get_url("scans/b.dat")]

@@ -1,0 +1,28 @@
+"""A merge that may not list the parent of a night finds its late outputs by their numbers."""
+
+import itertools
+
+import pytest
+
+from support.checker import read_manifest
+from support.inputs import InputTree
+from support.s3_proxy import insert_s3_proxy, make_error_action
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_merge_without_a_listing_reports_each_further_late_output(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/0.dat")
+    tree.sort(["in"], "sorted/01", ["in/0.dat"])
+    for index in (1, 2, 3):
+        tree.write_files(f"in/{index}.dat")
+        tree.sort(["in"], f"sorted/01-late-{index}", [f"in/{index}.dat"],
+                  ["--exclude-sorted", tree.get_url("sorted/01")])
+    tree.storage.delete_directory("in")
+    rule = proxy.add_rule(r"^GET \S*prefix=[^&\s]*sorted(%2F|/)01(-late-)?[&\s]",
+                          itertools.repeat(make_error_action(403, "AccessDenied")))
+    job = tree.sort(["sorted/01", "sorted/01-late-1"], "month", ["in/0.dat", "in/1.dat"])
+    assert rule.match_count > 0
+    assert read_manifest(job)["late_files"] == [tree.get_url("in/2.dat"), tree.get_url("in/3.dat")]
