@@ -22,6 +22,7 @@ constexpr auto kMinRetryDelay = 20ms;
 constexpr auto kMaxRetryDelay = 1000ms;
 constexpr auto kLateWriteThreshold = 5s;
 constexpr auto kMaxTakeoverExtension = 60s;
+constexpr auto kFencedWriteLifetime = 15min;
 constexpr uint64_t kMinWriteBytesPerSecond = 64 * kKiB;
 // A slow poll counts once for each poll_interval that it takes, up to this: a listing of a large,
 // busy store takes a second. A takeover still needs four polls, in which a live leader can write.
@@ -170,6 +171,11 @@ Status LogDriver::watch_leader(bool has_read_log) {
     previous_error = error;
     if (has_advanced.value_or(false)) report_error({});
     has_read_log = has_read_log || error.ok();
+    // The successor may put some of the fenced records in other segments.
+    if (log_.take_largest_segment_bytes() >= fenced_write_.size_bytes / 2 ||
+        poll_time >= fenced_write_.expiry_time) {
+      fenced_write_ = {};
+    }
     const auto poll_weight = static_cast<uint32_t>(std::clamp<int64_t>(
         (get_steady_time() - poll_time) / options_.poll_interval, 1, kMaxPollWeight));
     idle_poll_count = has_advanced.value_or(true) ? 0 : idle_poll_count + poll_weight;
@@ -247,9 +253,12 @@ Status LogDriver::write_records(std::vector<proto::LogRecord> records) {
   });
   // A segment that outlasts the takeover timeout is fenced. The successor will write the same
   // records, so it gets the time for that. Only the size tells such a write from a pause.
-  fenced_write_extension_ =
+  fenced_write_.extension =
       std::min<SteadyTime::duration>(is_fenced(status) ? 3 * (get_steady_time() - start_time) : 0s,
                                      std::chrono::seconds(size_bytes / kMinWriteBytesPerSecond));
+  fenced_write_.size_bytes = size_bytes;
+  fenced_write_.expiry_time = get_steady_time() + fenced_write_.extension + kFencedWriteLifetime;
+  log_.take_largest_segment_bytes();  // Only later segments end the extension.
   return status;
 }
 
@@ -277,7 +286,7 @@ uint32_t LogDriver::get_takeover_poll_count() const {
   const auto extension = std::min<SteadyTime::duration>(3 * std::ranges::min(last_write_durations_),
                                                         kMaxTakeoverExtension);
   return options_.takeover_poll_count +
-         std::max(extension, fenced_write_extension_) / options_.poll_interval;
+         std::max(extension, fenced_write_.extension) / options_.poll_interval;
 }
 
 void LogDriver::start_epoch() {

@@ -69,6 +69,13 @@ class LogDriver {
   LogProgress take_progress();
 
  private:
+  // Extends the takeover timeout until the successor has written the same records.
+  struct FencedWrite {
+    SteadyTime::duration extension{};
+    uint64_t size_bytes = 0;
+    SteadyTime expiry_time;  // The client may never send them again.
+  };
+
   // What the next segment holds and confirms.
   struct Write {
     std::vector<proto::LogRecord> records;
@@ -95,7 +102,7 @@ class LogDriver {
 
   StateLog log_;                                                // Used only by the driver's thread.
   std::array<SteadyTime::duration, 2> last_write_durations_{};  // Likewise.
-  SteadyTime::duration fenced_write_extension_{};               // Likewise.
+  FencedWrite fenced_write_;                                    // Likewise.
   const LogDriverOptions options_;
   BackgroundThreads& threads_;
   const std::function<void()> on_progress_;

@@ -28,10 +28,11 @@ bool wait_until(const std::function<bool()>& condition) {
 // A LogDriver with short intervals on a thread of its own.
 class RunningDriver {
  public:
-  RunningDriver(storage::Storage& storage, bool standby)
+  RunningDriver(storage::Storage& storage, bool standby,
+                std::chrono::milliseconds lease_interval = 2ms)
       : driver_(StateLog(&storage, "s3://bucket/state"),
                 {.standby = standby,
-                 .lease_interval = 2ms,
+                 .lease_interval = lease_interval,
                  .poll_interval = 2ms,
                  .takeover_poll_count = 5},
                 threads_, [] {}) {
@@ -128,6 +129,39 @@ TEST(LogDriverTest, SlowListingsShortenTheCountOfPollsBeforeATakeover) {
   RunningDriver(storage, /*standby=*/true).wait_for_election();
   // Two polls count for six of takeover_poll_count=5, and the takeover lists once more.
   EXPECT_EQ(listing_count_at_write, 3);
+}
+
+TEST(LogDriverTest, ExtensionOfAFencedWriteEndsOnceTheSuccessorHasWrittenItsRecords) {
+  storage::MemoryStorage storage;
+  const std::thread::id test_thread_id = std::this_thread::get_id();
+  std::atomic<bool> is_paused = false;
+  std::atomic<bool> is_waiting = false;
+  std::atomic<int> listing_count = 0;
+  storage.before_operation = [&](Operation operation, const std::string&) {
+    if (std::this_thread::get_id() == test_thread_id) return Status();
+    if (operation == Operation::kList) ++listing_count;
+    while (operation == Operation::kCreateIfAbsent && is_paused) {
+      is_waiting = true;
+      std::this_thread::sleep_for(1ms);
+    }
+    return Status();
+  };
+  proto::LogRecord record;
+  record.set_joined_worker_id(std::string(1'000'000, 'x'));
+  // Without leases, so that the paused write is that of the record.
+  RunningDriver leader(storage, /*standby=*/false, /*lease_interval=*/1h);
+  leader.wait_for_election();
+  is_paused = true;
+  leader.append_worker_id(1, record.joined_worker_id());
+  ASSERT_TRUE(wait_until([&] { return is_waiting.load(); }));
+  StateLog successor(&storage, "s3://bucket/state");
+  EXPECT_EQ(successor.take_over("successor"), Status());
+  EXPECT_EQ(successor.append_records({record}), Status());
+  std::this_thread::sleep_for(200ms);  // Gives an extension of 300 polls.
+  listing_count = 0;
+  is_paused = false;
+  leader.wait_for_election();
+  EXPECT_LT(listing_count, 50);
 }
 
 TEST(LogDriverTest, LeadershipStabilizesIfWritesExceedTakeoverTimeout) {

@@ -321,6 +321,7 @@ bool StateLog::try_restore_epoch_segment(const proto::LogSegment& next) {
 }
 
 void StateLog::apply_segment(const proto::LogSegment& segment, std::string_view content) {
+  largest_segment_bytes_ = std::max<uint64_t>(largest_segment_bytes_, content.size());
   head_.set_number(segment.number());
   head_.set_log_id(segment.log_id());
   head_.set_epoch(segment.epoch());

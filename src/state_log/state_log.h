@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -84,6 +85,9 @@ class StateLog {
   // For the leader, after each successful append: returns a compaction if one is due.
   std::optional<LogCompaction> take_compaction();
 
+  // Returns the size of the largest segment that was replayed or confirmed since the last call.
+  uint64_t take_largest_segment_bytes() { return std::exchange(largest_segment_bytes_, 0); }
+
   // These describe the last segment that was replayed or confirmed.
   const proto::PersistentState& get_state() const { return head_.state(); }
   uint64_t get_epoch() const { return head_.epoch(); }
@@ -120,6 +124,7 @@ class StateLog {
   proto::LogSegment head_;  // A snapshot at the last segment.
   uint64_t snapshot_number_ = 0;
   uint64_t snapshot_bytes_ = 0;  // Of the last that this object has encoded.
+  uint64_t largest_segment_bytes_ = 0;
   bool is_leader_ = false;
   bool has_seen_log_ = false;
   bool is_repair_due_ = false;
