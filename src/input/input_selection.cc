@@ -137,16 +137,20 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
   for (bool is_stale = true; is_stale;) {
     ListingBudget budget(context.stop_token, context.cache_guard);
     expansions = std::vector<UrlExpansion>(distinct_urls.size());
-    RS_RETURN_IF_ERROR(run_in_parallel(
+    const Status status = run_in_parallel(
         expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
           const std::string& url = *distinct_urls[index];
           RS_ASSIGN_OR_RETURN(
               expansions[index],
               expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));
           return absl::OkStatus();
-        }));
-    if (context.cache_guard == nullptr) break;
-    RS_ASSIGN_OR_RETURN(is_stale, context.cache_guard->wait_for_stale_directories());
+        });
+    is_stale = false;
+    if (context.cache_guard != nullptr) {
+      RS_ASSIGN_OR_RETURN(is_stale, context.cache_guard->wait_for_stale_directories());
+    }
+    // A stale listing may name entries that no longer exist.
+    if (!is_stale) RS_RETURN_IF_ERROR(status);
   }
   check_patterns_above(request.input_options(), distinct_urls, expansions, refusals);
   const bool has_any_matches = std::ranges::any_of(expansions, has_matches);
