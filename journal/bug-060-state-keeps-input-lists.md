@@ -22,6 +22,8 @@ Each finished job added its list to the state. Once a snapshot exceeded 2 GiB, t
 
 Jobs that can still run cannot be erased, so a state above 1 GiB refuses new jobs, but continues and cancels its own. If it still outgrows protobuf's 2 GiB, the snapshot is skipped with a warning, and the segments stay.
 
+The model tester "state2" (find 8) found that a full state still refused jobs after all were cancelled, because their URLs are dropped only when a job is added. The limit no longer counts the URLs of released jobs. `JobAdmissionTest.FullStateAcceptsANewJobAfterACancellation` covers it.
+
 Rejected: clearing each list at the release. `status` shows the file lists of finished jobs, and a new list would need a new exception.
 
 ## Cost

@@ -264,7 +264,12 @@ bool exceeds_pinned_bytes(const proto::JobRecord& job, std::span<const proto::In
 }
 
 Status check_state_size(const Context& context) {
-  const uint64_t size_bytes = context.get_state().ByteSizeLong();
+  uint64_t size_bytes = context.get_state().ByteSizeLong();
+  // The new job's creation drops these URLs; see trim_job_history.
+  for (const proto::JobRecord& job : context.get_state().jobs()) {
+    if (!job.released()) continue;
+    for (const std::string& url : job.request().input_urls()) size_bytes -= url.size();
+  }
   if (size_bytes <= context.get_options().max_state_bytes) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "the coordinator's state has size_bytes={}, and takes no new job above {}: "

@@ -32,5 +32,17 @@ TEST(JobAdmissionTest, FullStateRefusesOnlyNewJobs) {
   EXPECT_EQ(submit_job(scheduler, "second"), "");
 }
 
+TEST(JobAdmissionTest, FullStateAcceptsANewJobAfterACancellation) {
+  Scheduler scheduler({.max_state_bytes = 15'000}, {}, /*now_ms=*/0);
+  EXPECT_EQ(submit_job(scheduler, "first"), "");
+  EXPECT_EQ(submit_job(scheduler, "second"), "");
+  scheduler.handle_log_durable(UINT64_MAX);
+  proto::ClientRequest request;
+  request.set_cancel_job_id("first");
+  scheduler.handle_request(/*request_id=*/2, request);
+  scheduler.take_effects();
+  EXPECT_EQ(submit_job(scheduler, "third"), "");
+}
+
 }  // namespace
 }  // namespace rangesort::scheduler
