@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, or a home that was absent throughout the earlier run), or with a new host name or `--listen` while that directory is not empty; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it.
+Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, a home that was absent throughout the earlier run, or another path to the same `--state`), or with a new host name or `--listen` while that directory is not empty; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -44,9 +44,13 @@ One CI run found a staging directory beneath a mount that was detached between t
 The model tester "core2" (finds 3 to 5) found more:
 
 - The mount of a symbolic link is not that of the resolved path, so it was never saved. A coordinator now also saves the mounts of its start. Such a line applies only to a path below it, while its mount point is empty or missing, so a temporary mount costs nothing later.
-- The file was named by the resolved `--state`, which differs while such a link is absent. There is now one file, and its owners' lines apply as before.
+- The file was named by the resolved `--state`, which differs while such a link is absent. It is now named by the absolute path with its links unresolved; `cluster` passes that on, also for the state in its `--directory`.
 - A mount that a later mount of an ancestor covered stayed in the table. It is now left out, by the parent IDs.
 - A file server's own disk was unmounted during the reduces, and the job staged its output again beneath it. The commit now applies the input's rule to one accepted range: it waits while that is absent, and its nearest directory is empty and older than it. Before the first accepted range there is no time from that server to compare with, and an old empty directory is also what a new job finds.
+
+The model tester "state2" (finds 2 to 4) broke an earlier form of that fix, a single file for all states. One cluster's lines refused another's jobs, deleting them left the first cluster unprotected, and a hung mount of one blocked the other's start. Each state has its own file again.
+
+`test_mount_that_was_removed_permanently_can_be_left_out[forget]` failed once under load, and left no log. Reading found two races with its edit in place, in which a deleted line came back. A truncation sets the size before the modification time, so an empty file could look old; the 10 s now count from the first read of the empty file. And the thread saved the mounts of the start after an empty read, even if its second read found the edited file; it now saves them once for each file ID. The first race has a test. Neither is proven to be the cause of that failure.
 
 Rejected:
 
@@ -69,7 +73,7 @@ If the state survives elsewhere, as on S3, it could hold a second copy of the li
 
 ## Cost
 
-One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and two reads of the file for each new mount point, one synced write at a start with new mounts, and one read every 2 s. One `stat` for each step of a commit. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
+One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and two reads of the file for each new mount point, one synced write at a start with new mounts or a new owner, whose lines are never pruned, and one read every 2 s. One `stat` for each step of a commit. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
 
 ## Tests
 
@@ -82,5 +86,7 @@ These fail on ed31027's version of `known_mounts.cc`: `test_standby_that_shares_
 In `tests/faults/test_known_mounts.py`, all tests but the ordinary case `test_file_system_that_was_mounted_twice_can_be_mounted_once` and that of the editor fail on e733443. The latter failed on the first version of the thread.
 
 In `tests/faults/test_undetected_mounts.py`, all but the ordinary case `reused` fail on a424ffb.
+
+In `tests/faults/test_saved_mounts.py`, `test_saved_mounts_apply_only_to_their_state[other-False]` and `test_truncated_file_with_an_old_modification_time_counts_as_an_edit` fail on 8033cd0. The scripts of finds 2 to 4 of "state2" and of find 3 of "core2" pass.
 
 The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.

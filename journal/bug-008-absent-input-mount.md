@@ -23,6 +23,13 @@ The second rule needs a running job. A new or continued command sees a server's 
 
 The model tester "core2" found two more ways. The command that continued a prepared or failed job listed without that job's files, so it took a file server's unmounted disk for a deletion (find 2). It now makes the same check, for the files that it still selects, and exits with status 3. A standby that restarted without a mount had no line for it (find 4); see the mounts of a start in bug 7. `tests/faults/test_undetected_mounts.py` covers both.
 
+The model tester "state2" found a gap and a regression in those fixes:
+
+- The restarted standby still left a depot out if its mount point was missing too, or was a container's volume that showed the host's bare directory (find 1). Listings now also visit the saved mounts of a start. Their lines now hold the source directory and the owner, and that owner waits for an empty mount with another source. Another host may rightly mount another source, so its lines are not compared.
+- sshfs reports the modification time as the change time, so withdrawing a prepared file with a future time looked like an absent mount (find 7). For such a version, the check of a continued job uses the job's end if that is earlier. This one comparison relies on the coordinator's clock. A withdrawal while the job runs still waits until the empty directory is removed, as the message says.
+
+Their tests are in `tests/faults/test_saved_mounts.py`, and fail on 8033cd0, apart from the ordinary case `filled_volume`. Both scripts pass.
+
 ## Cost
 
 Those of bug 7, and for each listing of the seal or commit one pass over the pinned names. Only a file whose directory has no listed file costs system calls.

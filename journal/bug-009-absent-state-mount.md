@@ -20,7 +20,7 @@ A standby discarded the log that it had read when a listing was empty. A takeove
 
 A coordinator that starts on an empty directory with its mount present still begins a new log: that is the first start, and the runbook's recovery.
 
-The model tester "core2" (find 3) restarted a coordinator whose `--state` had a symbolic link on the absent mount, and got an empty log. The file of known mounts no longer depends on that path; see bug 7, and `test_state_behind_a_link_on_an_absent_mount_is_not_created_again`.
+The model tester "core2" (find 3) restarted a coordinator whose `--state` had a symbolic link on the absent mount, and got an empty log. The file of known mounts is now named by the unresolved path; see bug 7, and `test_state_behind_a_link_on_an_absent_mount_is_not_created_again`.
 
 ## Cost
 

@@ -5,6 +5,7 @@
 #include "console/progress_display.h"
 #include "launcher/local_cluster.h"
 #include "monitoring/http_token.h"
+#include "storage/url.h"
 
 namespace rangesort::cli {
 namespace {
@@ -33,6 +34,11 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
   if (worker.coordinator_addresses.empty()) {
     coordinator::CoordinatorOptions coordinator = options.coordinator;
     if (coordinator.listen_address.empty()) coordinator.listen_address = kClusterAddress;
+    if (coordinator.state_url.empty()) {
+      RS_ASSIGN_OR_RETURN(coordinator.state_url,
+                          coordinator::make_absolute_state_url(storage::join_url(
+                              options.cluster_directory, launcher::kStateDirectoryName)));
+    }
     RS_ASSIGN_OR_RETURN(worker.coordinator_addresses,
                         cluster.start_coordinator(coordinator, options.worker_count));
     RS_RETURN_IF_ERROR(print_status_page_url(coordinator, directory));

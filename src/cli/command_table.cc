@@ -5,6 +5,7 @@
 #include <CLI/Option.hpp>
 
 #include "base/memory_layout.h"
+#include "base/text_file.h"
 #include "net/address.h"
 #include "output/input_list.h"
 #include "proto/output_file.h"
@@ -182,8 +183,9 @@ struct ServerOptionHandles {
 
 ServerOptionHandles declare_server(OptionSet& set, coordinator::CoordinatorOptions& coordinator) {
   const ServerOptionHandles handles{
-      set.add_url({"--state", "URL", "Durable directory for the coordinator's state"},
-                  coordinator.state_url),
+      set.add_value({"--state", "URL", "Durable directory for the coordinator's state"},
+                    coordinator.state_url, coordinator::make_absolute_state_url)
+          ->transform(expand_home_directory),
       set.add_value({"--listen", "HOST:PORT", "Address for workers and clients"},
                     coordinator.listen_address, validate_address),
       set.add_value({"--http", "HOST:PORT", "Address for the status page, API and metrics"},

@@ -2,9 +2,11 @@
 
 #include <malloc.h>
 #include <sys/utsname.h>
+#include <xxhash.h>
 
 #include <chrono>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <memory>
 
@@ -20,6 +22,7 @@
 #include "monitoring/http_token.h"
 #include "monitoring/status_api.h"
 #include "storage/known_mounts.h"
+#include "storage/url.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -40,8 +43,7 @@ Status write_address_file(const std::string& path, const std::string& content) {
   return {};
 }
 
-// The state cannot hold this file, since the state's own mount may be absent. Nor can it name the
-// file, since its path may have a link on that mount. Coordinators that
+// The state cannot hold this file, since the state's own mount may be absent. Coordinators that
 // share a home directory may have different mounts.
 void select_known_mounts_file(const CoordinatorOptions& options) {
   if (const char* path = std::getenv(storage::kKnownMountsVariable)) {
@@ -49,8 +51,11 @@ void select_known_mounts_file(const CoordinatorOptions& options) {
   } else if (std::getenv("HOME") != nullptr) {
     utsname host{};
     ::uname(&host);
-    storage::persist_known_mounts(expand_home_directory("~/.local/state/rangesort/mounts-list"),
-                                  fmt::format("{} {}", host.nodename, options.listen_address));
+    const std::string key = (std::filesystem::path(options.state_url) / "").lexically_normal();
+    const uint64_t state_hash = XXH3_64bits(key.data(), key.size());
+    storage::persist_known_mounts(
+        expand_home_directory(fmt::format("~/.local/state/rangesort/mounts-{:016x}", state_hash)),
+        fmt::format("{} {}", host.nodename, options.listen_address));
   } else {
     storage::persist_known_mounts(/*file_path=*/"", /*owner=*/"");
   }
@@ -130,7 +135,18 @@ class Server {
 
 }  // namespace
 
-Status run_coordinator(const CoordinatorOptions& options) {
+Result<std::string> make_absolute_state_url(std::string_view text) {
+  RS_ASSIGN_OR_RETURN(std::string url, storage::normalize_url(text));
+  if (is_s3_url(url)) return url;
+  const size_t scheme_size = text.find("://");
+  if (scheme_size < text.find('/')) text.remove_prefix(scheme_size + 3);
+  std::error_code error;
+  url = std::filesystem::absolute(text, error);
+  if (error) return make_errno_error(error.value(), "getcwd", text);
+  return url;
+}
+
+Status run_coordinator(CoordinatorOptions options) {
   // A listing is allocated by other threads than the work that follows it. With an arena for each,
   // that work could not reuse its memory; see journal/coordinator-memory.md.
   ::mallopt(M_ARENA_MAX, 1);
@@ -138,8 +154,10 @@ Status run_coordinator(const CoordinatorOptions& options) {
   // heap. It is above the buffers of a connection, and below a vector of 10,000 files.
   constexpr int kMinMappedAllocationBytes = 256 * 1024;
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationBytes);
-  if (!is_s3_url(options.state_url)) RS_RETURN_IF_ERROR(check_path_owners(options.state_url));
+  RS_ASSIGN_OR_RETURN(const std::string resolved_url, storage::normalize_url(options.state_url));
+  if (!is_s3_url(resolved_url)) RS_RETURN_IF_ERROR(check_path_owners(resolved_url));
   select_known_mounts_file(options);
+  options.state_url = resolved_url;
   RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);
   const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });

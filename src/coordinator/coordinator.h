@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "scheduler/scheduler_options.h"
@@ -9,7 +10,7 @@
 namespace rangesort::coordinator {
 
 struct CoordinatorOptions {
-  std::string state_url;       // --state: an absolute path or s3://bucket/prefix.
+  std::string state_url;       // --state; see make_absolute_state_url.
   std::string listen_address;  // --listen HOST:PORT. Port 0 selects a free port.
   std::string secret_file;     // --secret-file; see ClusterSecret::load.
   std::string http_address;    // --http HOST:PORT. Empty: no HTTP server.
@@ -22,9 +23,13 @@ struct CoordinatorOptions {
   scheduler::SchedulerOptions scheduler;  // Without the epoch.
 };
 
+// As storage::normalize_url, but keeps symbolic links: the result names the file of known mounts,
+// so it must not depend on whether the mount of a link is present.
+Result<std::string> make_absolute_state_url(std::string_view text);
+
 // Serves as leader or standby until SIGTERM or SIGINT, then returns OK. Returns an error if a port
 // cannot be bound or the state cannot be used. Call it before starting any thread: it blocks those
 // two signals. Ends the process itself if a storage call is still blocked 2 s after the signal.
-Status run_coordinator(const CoordinatorOptions& options);
+Status run_coordinator(CoordinatorOptions options);
 
 }  // namespace rangesort::coordinator

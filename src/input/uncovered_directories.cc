@@ -9,6 +9,7 @@
 
 #include "base/file_version.h"
 #include "input/file_names.h"
+#include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "storage/posix_files.h"
 #include "storage/url.h"
@@ -35,6 +36,19 @@ bool is_before_change_time(const timespec& time, const std::string& version) {
   return time.tv_nsec < change_time.tv_nsec;
 }
 
+// sshfs reports the modification time, which may be in the future, as the change time. The end of
+// a stopped job is another upper bound for the time of its files.
+std::string limit_change_time(const std::string& version, const proto::JobRecord& job) {
+  const int64_t end_seconds = job.end_unix_ms() / 1000;
+  if (!proto::is_stopped(job.state()) || !has_whole_second_times(version) ||
+      !version.ends_with(get_version_time_or_etag(version)) ||
+      get_change_unix_seconds(version) <= end_seconds) {
+    return version;
+  }
+  return fmt::format("{}{}{}.000000000", remove_change_time(version), kVersionSeparator,
+                     end_seconds);
+}
+
 Status check_files(const proto::JobRecord& job, const proto::JobRequest* request,
                    std::span<const proto::InputFile> listed_files) {
   const proto::PinnedInputs inputs(job);
@@ -47,7 +61,7 @@ Status check_files(const proto::JobRecord& job, const proto::JobRequest* request
   if (request != nullptr) matcher.emplace(*request);
   for (const proto::InputFile& file : inputs.get_files()) {
     if (listed_directories.contains(get_directory(file.url()))) continue;
-    Status status = check_uncovered_file(file.url(), file.version());
+    Status status = check_uncovered_file(file.url(), limit_change_time(file.version(), job));
     if (!status.ok() && (!matcher || matcher->is_selected(file.url()))) return status;
   }
   return {};

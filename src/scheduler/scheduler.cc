@@ -230,7 +230,10 @@ std::vector<Effect> Scheduler::take_effects() {
 proto::JobRecord Scheduler::copy_pinned_inputs(const std::string& output_url) const {
   proto::JobRecord copy;
   const proto::JobRecord* job = implementation_->context.find_latest_job(output_url);
-  if (job != nullptr && !job->released()) *copy.mutable_packed_inputs() = job->packed_inputs();
+  if (job == nullptr || job->released()) return copy;
+  *copy.mutable_packed_inputs() = job->packed_inputs();
+  copy.set_state(job->state());
+  copy.set_end_unix_ms(job->end_unix_ms());
   return copy;
 }
 

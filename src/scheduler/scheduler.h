@@ -72,7 +72,7 @@ class Scheduler {
   // Assigns tasks and returns the effects of all events since the last call, in order.
   std::vector<Effect> take_effects();
 
-  // Returns only the packed_inputs of the job that a submission for `output_url` would continue.
+  // Returns only packed_inputs, state and end_unix_ms of the open job for `output_url`.
   proto::JobRecord copy_pinned_inputs(const std::string& output_url) const;
 
   // Fills all of a dry run's reply but `sampled_keys` and `probes`.

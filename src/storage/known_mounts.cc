@@ -14,7 +14,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -40,13 +39,6 @@ constexpr std::chrono::seconds kMaxEditDuration{10};
 
 std::vector<std::string> read_lines(const std::string& file_path) {
   return split_nonblank_lines(read_text_file(file_path).value_or(""));
-}
-
-// An editor that writes in place empties the file first.
-bool is_being_written(const std::string& file_path) {
-  std::error_code error;
-  const auto write_time = std::filesystem::last_write_time(file_path, error);
-  return !error && std::chrono::abs(std::chrono::file_clock::now() - write_time) < kMaxEditDuration;
 }
 
 // Returns an empty string if there is none.
@@ -108,13 +100,12 @@ class KnownMounts {
       // Without the lock, since the file's mount may hang.
       const std::string id_line = find_id_line(read_lines(file_path));
       const MutexLock lock(&mutex_);
+      if (!id_line.empty()) edit_deadline_.reset();
       // Beneath its own absent mount, the file would be lost again.
       if (update_table().ok() &&
           !find_absent_mount(real_path, table_->find_mount_point(real_path))) {
-        if (id_line.empty() || id_line != file_id_line_) {
-          load_file();
-          save_start_mounts();
-        }
+        if (id_line.empty() || id_line != file_id_line_) load_file();
+        if (!has_saved_start_mounts_) save_start_mounts();
         for (auto& [path, mount] : mounts_) {
           if (mount.origin == Origin::kUnsavedUse) save_mount(path, mount).IgnoreError();
         }
@@ -195,9 +186,12 @@ class KnownMounts {
   Status make_absence_error(const std::string& path, const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto entry = mounts_.find(mount_point);
-    const KnownMount known =
+    KnownMount known =
         entry == mounts_.end() ? KnownMount{Origin::kOtherOwner, "", 1} : entry->second;
-    const bool has_line = known.is_in_file() || saved_start_paths_.contains(mount_point);
+    if (shows_bare_volume(mount_point)) {
+      known = {Origin::kFile, saved_start_roots_.at(mount_point), 1};
+    }
+    const bool has_line = known.is_in_file() || saved_start_roots_.contains(mount_point);
     std::string remedy = has_line ? "delete its line from " + file_path_ : "restart this process";
     if (has_line && known.origin != Origin::kFile && start_mounts_.contains(mount_point)) {
       remedy += " and restart this process";
@@ -222,11 +216,27 @@ class KnownMounts {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     std::vector<std::string> paths;
     const std::string prefix = join_url(directory_path, "");
-    for (auto entry = mounts_.upper_bound(prefix);
-         entry != mounts_.end() && entry->first.starts_with(prefix); ++entry) {
-      if (!table_->mounts.contains(entry->first)) paths.push_back(entry->first);
-    }
+    const auto add_paths = [&, &present_mounts = table_->mounts](const auto& entries) {
+      for (auto entry = entries.upper_bound(prefix);
+           entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+        if (!present_mounts.contains(entry->first)) paths.push_back(entry->first);
+      }
+    };
+    add_paths(mounts_);
+    add_paths(saved_start_roots_);
     return paths;
+  }
+
+  // Whether an unused mount is empty, and had another root at an earlier start of this owner.
+  bool shows_bare_volume(const std::string& mount_point) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const auto known = mounts_.find(mount_point);
+    const auto saved = saved_start_roots_.find(mount_point);
+    const auto mount = table_->mounts.find(mount_point);
+    return known != mounts_.end() && known->second.origin == Origin::kProcessStart &&
+           saved != saved_start_roots_.end() && !saved->second.empty() &&
+           mount != table_->mounts.end() && saved->second != mount->second.root &&
+           is_empty_or_absent(mount_point);
   }
 
   Status update_table() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
@@ -249,14 +259,14 @@ class KnownMounts {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     for (; path.starts_with('/') && path != mount_point; path = path.substr(0, path.rfind('/'))) {
       if (mounts_.contains(path) ||
-          (saved_start_paths_.contains(path) && is_empty_or_absent(std::string(path)))) {
+          (saved_start_roots_.contains(path) && is_empty_or_absent(std::string(path)))) {
         return std::string(path);
       }
     }
     const auto known = mounts_.find(mount_point);
     if (mount_point == "/" || known == mounts_.end()) return std::nullopt;
     const Mount& mount = table_->mounts.at(mount_point);
-    if (mount.layer_count < known->second.layer_count ||
+    if (mount.layer_count < known->second.layer_count || shows_bare_volume(mount_point) ||
         (known->second.origin != Origin::kProcessStart && !known->second.root.empty() &&
          known->second.root != mount.root)) {
       return mount_point;
@@ -273,13 +283,26 @@ class KnownMounts {
         if (mount.is_in_file()) mount.origin = Origin::kUnsavedUse;
       }
       file_id_line_ = id_line;
+      has_saved_start_mounts_ = false;
     }
+  }
+
+  // An editor that writes in place empties the file first. The modification time cannot tell, since
+  // a truncation sets it after the size.
+  bool is_being_written(const std::vector<std::string>& lines)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (!lines.empty() || ::access(file_path_.c_str(), F_OK) != 0) {
+      edit_deadline_.reset();
+      return false;
+    }
+    if (!edit_deadline_) edit_deadline_ = get_steady_time() + kMaxEditDuration;
+    return get_steady_time() < *edit_deadline_;
   }
 
   void load_file() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (file_path_.empty()) return;
     const std::vector<std::string> lines = read_lines(file_path_);
-    if (lines.empty() && is_being_written(file_path_)) return;
+    if (is_being_written(lines)) return;
     update_file_id(lines);
     // A mount that this process had at its start does not depend on another owner's line.
     for (const auto& [path, start_mount] : start_mounts_) {
@@ -289,14 +312,18 @@ class KnownMounts {
       }
     }
     std::erase_if(mounts_, [](const auto& entry) { return entry.second.is_in_file(); });
-    saved_start_paths_.clear();
+    saved_start_roots_.clear();
     for (const std::string& line : lines) {
       std::vector<std::string> fields = absl::StrSplit(line, '\t');
-      fields.resize(4);
+      fields.resize(5);
       uint32_t layer_count = 0;
       if (!absl::SimpleAtoi(fields[3], &layer_count)) layer_count = 1;
       std::string path;
-      if (absl::CUnescape(fields[0], &path) && path.starts_with('/')) {
+      if (!absl::CUnescape(fields[0], &path) || !path.starts_with('/')) continue;
+      if (fields[2] == kStartOwner) {
+        std::string& root = saved_start_roots_[path];
+        if (fields[4] == owner_) root = fields[1];
+      } else {
         add_saved_mount(path, /*root=*/fields[1], /*owner=*/fields[2], layer_count);
       }
     }
@@ -304,10 +331,6 @@ class KnownMounts {
 
   void add_saved_mount(const std::string& path, const std::string& root, const std::string& owner,
                        uint32_t layer_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (owner == kStartOwner) {
-      saved_start_paths_.insert(path);
-      return;
-    }
     if (owner.empty() || owner_.empty() || owner == owner_) {
       mounts_[path] = {Origin::kFile, root, layer_count};
       return;
@@ -338,20 +361,28 @@ class KnownMounts {
     return {};
   }
 
-  // A process without a writable file is warned at its first use of a mount.
+  // Saves them once for each file ID, so that a deleted line stays deleted. A process without a
+  // writable file is warned at its first use of a mount.
   void save_start_mounts() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     std::string lines;
     for (const auto& [path, mount] : start_mounts_) {
-      if (path == "/" || saved_start_paths_.contains(path)) continue;
-      lines += fmt::format("\n{}\t\t{}", absl::Utf8SafeCEscape(path), kStartOwner);
+      const auto saved = saved_start_roots_.find(path);
+      if (path == "/" || (saved != saved_start_roots_.end() && !saved->second.empty())) continue;
+      lines += fmt::format("\n{}\t{}\t{}\t{}\t{}", absl::Utf8SafeCEscape(path), mount.root,
+                           kStartOwner, mount.layer_count, owner_);
     }
-    if (!file_path_.empty() && !lines.empty() && append_line(file_path_, lines + "\n").ok()) {
+    if (!file_path_.empty() && !lines.empty()) {
+      if (!append_line(file_path_, lines + "\n").ok()) return;
       load_file();
     }
+    has_saved_start_mounts_ = true;
   }
 
   Mutex mutex_;
-  std::set<std::string, std::less<>> saved_start_paths_ ABSL_GUARDED_BY(mutex_);
+  // By mount point. The root is empty if only other owners had that mount at their start.
+  std::map<std::string, std::string, std::less<>> saved_start_roots_ ABSL_GUARDED_BY(mutex_);
+  bool has_saved_start_mounts_ ABSL_GUARDED_BY(mutex_) = false;
+  std::optional<SteadyTime> edit_deadline_ ABSL_GUARDED_BY(mutex_);
   std::string file_path_ ABSL_GUARDED_BY(mutex_);
   std::string file_id_line_ ABSL_GUARDED_BY(mutex_);
   std::string owner_ ABSL_GUARDED_BY(mutex_);

@@ -18,7 +18,8 @@ inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
 // from a process with other mounts, or from this one under a former host name, so it applies only
 // while its mount point is an empty directory or does not exist. An empty owner is every process.
 // The mounts of the start are saved too, with the rule of another owner: a standby has used none,
-// and the mount of a symbolic link is not that of the resolved path.
+// and the mount of a symbolic link is not that of the resolved path. Their owner also waits for
+// one that is empty and shows another source directory.
 // A missing file, or another file at that path, forgets nothing: a background thread
 // saves the mounts there again. Call it at most once.
 void persist_known_mounts(std::string file_path, std::string owner);
@@ -36,7 +37,7 @@ Status trigger_and_check_mount(const std::string& path);
 // Returns `error` unless an absent mount explains it.
 Status explain_by_absent_mount(const std::string& path, Status error);
 
-// Returns the names in a directory at or below which a known mount is absent. An automounter
+// Returns the names in a directory at or below which a known mount may be absent. An automounter
 // removes them.
 std::vector<std::string> list_absent_mount_names(const std::string& directory_path);
 

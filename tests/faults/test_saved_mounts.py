@@ -1,0 +1,115 @@
+"""Which file of known mounts a coordinator uses, and what the lines of its start cover."""
+
+import os
+import time
+
+import pytest
+
+from support.checker import check_output
+from support.fuse_mounts import mount_storage
+from support.namespace import Namespace
+from support.records import create_job, make_records, write_records
+from support.storage import PosixStorage
+
+ABSENT_MOUNT_MESSAGE = "is no longer mounted"
+
+
+@pytest.fixture
+def host(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = namespace.prefix
+    return namespace
+
+
+def bind_volume(cluster, host, path, name="volume"):
+    volume = PosixStorage(cluster.directory / name)
+    path.mkdir(parents=True, exist_ok=True)
+    host.run_command("mount", "--bind", volume.root, path)
+    return volume
+
+
+def is_refused(cluster, job):
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
+    client.wait_for_log(f"{ABSENT_MOUNT_MESSAGE}|succeeded")
+    client.kill()
+    return ABSENT_MOUNT_MESSAGE in client.read_log()
+
+
+def delete_saved_lines(cluster, mount_point):
+    [file_path] = (cluster.directory / ".local").rglob("mounts-*")
+    lines = file_path.read_text().splitlines(keepends=True)
+    file_path.write_text("".join(line for line in lines if not line.startswith(f"{mount_point}\t")))
+
+
+@pytest.mark.parametrize("state_name, knows_mount", [("other", False), ("./state/", True)])
+def test_saved_mounts_apply_only_to_their_state(cluster, storage, host, state_name, knows_mount):
+    bind_volume(cluster, host, storage.root / "mount")
+    job = create_job(storage, make_records(1000), output="mount/night")
+    cluster.state_url = f"{storage.root}/state"
+    cluster.reserve_standby_address()
+    cluster.start_coordinator().kill()
+    host.run_command("umount", storage.root / "mount")
+    cluster.state_url = f"{storage.root}/{state_name}"
+    cluster.start_coordinator()
+    cluster.start(1)
+    assert is_refused(cluster, job) == knows_mount
+
+
+@pytest.mark.parametrize("change", ["missing_mount_point", "bare_volume", "filled_volume"])
+def test_restart_checks_an_input_mount_that_it_never_used(cluster, storage, host, change):
+    job = create_job(storage, make_records(1000))
+    path = storage.root / "input/depot"
+    bind_volume(cluster, host, path)
+    coordinator = cluster.start_coordinator()
+    coordinator.kill()
+    host.run_command("umount", path)
+    if change == "missing_mount_point":
+        path.rmdir()
+    else:
+        volume = bind_volume(cluster, host, path, name="other-volume")
+        if change == "filled_volume":
+            volume.write_file("empty.dat", b"")
+    coordinator.start()
+    cluster.start(1)
+    if change != "filled_volume":
+        assert is_refused(cluster, job)
+        delete_saved_lines(cluster, path)
+    cluster.run_job(job)
+    check_output(job)
+
+
+def test_truncated_file_with_an_old_modification_time_counts_as_an_edit(cluster, storage, host):
+    """A truncation sets the size before the modification time."""
+    path = storage.root / "input/depot"
+    job = create_job(storage, make_records(1000))
+    bind_volume(cluster, host, path)
+    cluster.start(1)
+    cluster.run_job(job)
+    host.run_command("umount", "--lazy", path)
+    [file_path] = (cluster.directory / ".local").rglob("mounts-*")
+    text = file_path.read_text()
+    file_path.write_text("")
+    os.utime(file_path, (0, 0))
+    job = job.replace(output="second")
+    assert is_refused(cluster, job)
+    assert file_path.read_text() == ""
+    file_path.write_text(text)
+    delete_saved_lines(cluster, path)
+    cluster.run_job(job)
+
+
+def test_prepared_file_with_a_future_time_can_be_withdrawn_on_sshfs(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    write_records(storage, "input/depot", make_records(500, seed=3), file_count=1)
+    [path] = (storage.root / "input/depot").iterdir()
+    os.utime(path, (time.time() + 7200,) * 2)
+    prefix = mount_storage(cluster, file_system="sshfs", options=("dir_cache=no",))
+    cluster.state_url = str(cluster.directory / "state")
+    cluster.start_coordinator(prefix=prefix)
+    cluster.start(1)
+    cluster.run_client("submit", "--prepare", *job.get_options())
+    path.unlink()
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
+    client.wait_for_log("like a mount point|succeeded")
+    assert "like a mount point" not in client.read_log()
+    check_output(job)
