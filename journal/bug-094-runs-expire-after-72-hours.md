@@ -1,8 +1,8 @@
 # Bug 94: workers delete runs after 72 hours, whatever --retain-failed says
 
-State: open
+State: partly fixed
 
-Known issue: Workers delete a stopped job's runs after 72 hours even with a longer `--retain-failed`, and a clock step of days deletes retained work too. Continue a job within 72 hours, or its maps rerun.
+Known issue: A clock step of days deletes the work that a stopped job keeps, so its maps rerun. Correct the clock before starting coordinators and workers.
 
 Found by the model testers "coordinator" (find 9), "operator" (find 18), "datapath" (find 11) and "design", on 2b3457f.
 
@@ -16,8 +16,14 @@ With `--retain-failed 168h`, a job that was continued after four days repeated e
 
 ## Fix
 
-Not attempted yet.
+`Welcome` carries `--retain-failed`. A worker keeps unused runs for 24 hours longer than that, and for at least 72 hours. A restarted worker deletes none by age until a coordinator has answered, or it has run for 72 hours.
+
+Not attempted: clock steps. Both retentions must outlast restarts, so they use the wall clock.
+
+## Cost
+
+A new field in the protocol. A worker that finds no coordinator keeps old runs for up to 72 hours after its start.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_runs_are_kept_for_the_time_of_retain_failed`. It sets back the runs' modification times, and does not cover a clock step.
+`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. No test steps a clock.

@@ -1,8 +1,6 @@
 # Bug 136: a restarted worker abandons its runs on a shared --scratch
 
-State: open
-
-Known issue: If workers share a `--scratch` and one is gone, another takes its subdirectory at a restart, so its own maps rerun and its runs stay for 72 hours. Give each worker its own `--scratch`, as `cluster` does.
+State: fixed
 
 Found by the model tester "operations" (find 14), on 2b3457f.
 
@@ -16,8 +14,12 @@ The second worker came back with the drained worker's id. All its maps reran, an
 
 ## Fix
 
-Not attempted yet.
+A starting worker takes the free subdirectory with the newest run, and the lowest free one only if none has runs. Workers that restart together may exchange subdirectories, which loses no run.
+
+## Cost
+
+A worker lists all subdirectories at its start.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_scratch`. It checks the reruns. The test of bug 165 covers runs that stay in an unused subdirectory.
+`test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_scratch` in `tests/faults/test_run_lifetime.py` had reruns before. The original script passes.

@@ -1,8 +1,6 @@
 # Bug 165: a lost worker's runs stay on a shared scratch disk
 
-State: open
-
-Known issue: If workers share a `--scratch` and one is not started again, its runs stay for 72 hours, and can fail later jobs with `scratch_exhausted`. Start that worker again, or delete the `*.run` files in its subdirectory.
+State: fixed
 
 Found by the model tester "core" (find 13), on 2b3457f.
 
@@ -16,8 +14,12 @@ A job's deletion covers only each worker's own subdirectory. `ScratchSpace::dele
 
 ## Fix
 
-Not attempted yet.
+When a job is released, each worker also deletes that job's runs, and any temporary files, from the unlocked subdirectories of its `--scratch`. A starting worker reports the sets in those subdirectories, so this also happens after an absence. Other sets stay, since another cluster may share the disk.
+
+## Cost
+
+A new field in `RunDeletion`. Each release lists the scratch directories, and each unlocked subdirectory.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job`. It checks the leaked files, not the later shortage.
+In `test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job` in `tests/faults/test_run_lifetime.py`, the runs remained before if the other worker kept running. The original script passes.

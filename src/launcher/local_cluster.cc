@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -22,6 +23,7 @@
 #include "storage/known_mounts.h"
 #include "storage/url.h"
 #include "worker/process_info.h"
+#include "worker/scratch_space.h"
 
 namespace rangesort::launcher {
 namespace {
@@ -184,6 +186,18 @@ Status LocalCluster::start_workers(const worker::WorkerOptions& options, uint32_
     child.arguments.emplace_back("--supervised");
     child.nice_increment = compute_nice_increment(uint64_t{worker_count} * options.thread_count);
     children.push_back(std::move(child));
+  }
+  // The log shows that an earlier start of this cluster had the worker. Another cluster may use the
+  // same --scratch.
+  for (uint32_t index = worker_count; worker_count > 0; ++index) {
+    RS_ASSIGN_OR_RETURN(const ChildOptions dropped,
+                        make_child("worker", fmt::format("worker-{}", index), options.secret_file));
+    if (::access(dropped.log_path.c_str(), F_OK) != 0) break;
+    for (const std::string& directory : scratch_directories) {
+      const std::string path = storage::join_url(directory, dropped.name);
+      if (worker::has_stored_runs(path))
+        add_argument(children[index % worker_count], "--scratch", path);
+    }
   }
   supervisor_.add_children(std::move(children));
   return {};

@@ -55,7 +55,8 @@ class LocalCluster {
                                         uint32_t worker_count);
 
   // Worker N uses the subdirectory worker-N of each scratch directory, or of DIRECTORY/scratch if
-  // there is none. Does not wait for the workers.
+  // there is none. The subdirectories with runs of an earlier, larger `worker_count` are divided
+  // among the workers. Does not wait for the workers.
   Status start_workers(const worker::WorkerOptions& options, uint32_t worker_count,
                        uint32_t first_port);
 

@@ -119,6 +119,7 @@ class CoordinatorLink {
     backoff_.reset_delay();
     log_info("coordinator_connected address={} epoch={}", net::format_address(address),
              welcome.epoch());
+    RS_RETURN_IF_ERROR(handler_.handle_message(first_message));
     while (true) {
       proto::CoordinatorMessage message;
       RS_RETURN_IF_ERROR(

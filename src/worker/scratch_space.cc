@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <regex>
 #include <set>
@@ -78,14 +79,42 @@ std::vector<OwnedFile> list_owned_files(const std::string& directory_path, Statu
 }
 
 // Continues after an error, and returns the first one.
-Status delete_files_before(const std::string& directory_path, ScratchSpace::TimePoint cutoff) {
+Status delete_files(const std::vector<OwnedFile>& files) {
   Status first_error;
-  for (const OwnedFile& file : list_owned_files(directory_path, first_error)) {
-    if (file.modification_time < cutoff && ::unlink(file.path.c_str()) != 0 && errno != ENOENT) {
+  for (const OwnedFile& file : files) {
+    if (::unlink(file.path.c_str()) != 0 && errno != ENOENT) {
       first_error.Update(make_errno_error(errno, "unlink", file.path));
     }
   }
   return first_error;
+}
+
+std::vector<std::string> list_subdirectories(const std::string& root_path, Status& first_error) {
+  std::vector<std::string> paths;
+  for (const std::string& name : list_names(root_path, first_error)) {
+    std::string path = storage::join_url(root_path, name);
+    if (name.starts_with(kSubdirectoryPrefix) && check_path_owners(path).ok()) {
+      paths.push_back(std::move(path));
+    }
+  }
+  return paths;
+}
+
+// Returns the subdirectories that have runs, that with the newest run first.
+std::vector<std::string> list_subdirectories_with_runs(const std::string& root_path) {
+  Status ignored_error;  // A run that is not found is recomputed.
+  std::map<std::string, ScratchSpace::TimePoint> newest_times;
+  std::vector<std::string> paths;
+  for (const std::string& path : list_subdirectories(root_path, ignored_error)) {
+    for (const OwnedFile& file : list_owned_files(path, ignored_error)) {
+      if (file.is_run) newest_times[path] = std::max(newest_times[path], file.modification_time);
+    }
+    if (newest_times.contains(path)) paths.push_back(path);
+  }
+  std::ranges::sort(paths, [&](const std::string& left, const std::string& right) {
+    return std::tie(newest_times.at(right), left) < std::tie(newest_times.at(left), right);
+  });
+  return paths;
 }
 
 // Returns an error if the open `directory` still exists but is not at `path`, as after an unmount.
@@ -107,6 +136,35 @@ Result<FileDescriptor> try_lock_directory(const std::string& path) {
   if (::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
   if (errno == EWOULDBLOCK) return FileDescriptor();
   return make_errno_error(errno, "flock", path);
+}
+
+// Returns the files in the subdirectories that no worker has locked.
+std::vector<OwnedFile> list_abandoned_files(const std::vector<std::string>& root_paths,
+                                            Status& first_error) {
+  // The lock is released at once, so that a starting worker does not skip the subdirectory.
+  const auto is_unlocked = [](const std::string& path) {
+    return try_lock_directory(path).value_or(FileDescriptor()).is_open();
+  };
+  std::vector<OwnedFile> abandoned_files;
+  for (const std::string& root_path : root_paths) {
+    for (const std::string& path : list_subdirectories(root_path, first_error)) {
+      if (!is_unlocked(path)) continue;
+      const std::vector<OwnedFile> files = list_owned_files(path, first_error);
+      // A worker may have started meanwhile, and have written some of them.
+      if (files.empty() || !is_unlocked(path)) continue;
+      abandoned_files.insert(abandoned_files.end(), files.begin(), files.end());
+    }
+  }
+  return abandoned_files;
+}
+
+Status delete_abandoned_files_if(const std::vector<std::string>& root_paths,
+                                 const std::function<bool(const OwnedFile&)>& is_obsolete) {
+  Status first_error;
+  std::vector<OwnedFile> files = list_abandoned_files(root_paths, first_error);
+  std::erase_if(files, std::not_fn(is_obsolete));
+  first_error.Update(delete_files(files));
+  return first_error;
 }
 
 // The host name and the path enter the id, so that a copy of a directory is another worker.
@@ -138,6 +196,10 @@ std::map<dev_t, uint64_t> get_available_bytes_by_device(const std::vector<std::s
 }
 
 }  // namespace
+
+bool has_stored_runs(const std::string& root_path) {
+  return !list_subdirectories_with_runs(root_path).empty();
+}
 
 ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, ScratchSpace& space)
     : path_(std::move(path)), size_bytes_(size_bytes), space_(space) {
@@ -180,7 +242,7 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
       return make_error(StatusCode::kInvalidArgument, "scratch={} must be a local directory", text);
     }
     space->root_paths_.push_back(root_path);
-    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_subdirectory(root_path));
+    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_latest_subdirectory(root_path));
     storage::check_mount(root_path).IgnoreError();  // Makes the mount known.
   }
   space->probe_path_ = storage::join_url(space->directories_.at(0).path, "worker_id");
@@ -209,6 +271,15 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
     if (lock.is_open()) return LockedDirectory{std::move(path), std::move(lock)};
   }
+}
+
+Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_latest_subdirectory(
+    const std::string& root_path) {
+  for (std::string& path : list_subdirectories_with_runs(root_path)) {
+    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
+    if (lock.is_open()) return LockedDirectory{std::move(path), std::move(lock)};
+  }
+  return lock_subdirectory(root_path);
 }
 
 std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
@@ -308,18 +379,23 @@ Status ScratchSpace::extend_file(ScratchFile& file, uint64_t size_bytes) {
 }
 
 Status ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
-  Status first_error;
-  for (const std::string& root_path : root_paths_) {
-    for (const std::string& name : list_names(root_path, first_error)) {
-      if (!name.starts_with(kSubdirectoryPrefix)) continue;
-      const std::string path = storage::join_url(root_path, name);
-      if (!check_path_owners(path).ok()) continue;
-      // The lock is released at once, so that a starting worker does not skip the subdirectory.
-      if (!try_lock_directory(path).value_or(FileDescriptor()).is_open()) continue;
-      first_error.Update(delete_files_before(path, cutoff));
-    }
+  return delete_abandoned_files_if(
+      root_paths_, [&](const OwnedFile& file) { return file.modification_time < cutoff; });
+}
+
+Status ScratchSpace::delete_abandoned_runs(uint64_t run_set_id) const {
+  return delete_abandoned_files_if(root_paths_, [&](const OwnedFile& file) {
+    return !file.is_run || file.run_set_id == run_set_id;
+  });
+}
+
+std::set<uint64_t> ScratchSpace::list_abandoned_run_set_ids() const {
+  Status ignored_error;  // Runs that are not found expire by their age.
+  std::set<uint64_t> run_set_ids;
+  for (const OwnedFile& file : list_abandoned_files(root_paths_, ignored_error)) {
+    if (file.is_run) run_set_ids.insert(file.run_set_id);
   }
-  return first_error;
+  return run_set_ids;
 }
 
 Status ScratchSpace::delete_all_files() {
@@ -327,7 +403,8 @@ Status ScratchSpace::delete_all_files() {
   const MutexLock lock(&mutex_);
   for (const LockedDirectory& directory : directories_) {
     first_error.Update(check_directory_path(directory.lock, directory.path));
-    first_error.Update(delete_files_before(directory.path, TimePoint::max()));
+    const std::vector<OwnedFile> files = list_owned_files(directory.path, first_error);
+    first_error.Update(delete_files(files));
   }
   return first_error;
 }

@@ -1,8 +1,8 @@
 // The scratch directories of one worker: locks, identity, placement of files and the size limit.
 //
-// A worker locks the first free subdirectory `rangesort-worker-N` of each scratch directory. It
-// holds `worker_id`, unfinished files UNIQUE.tmp and runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files
-// with other names are never read or deleted.
+// A worker locks one subdirectory `rangesort-worker-N` of each scratch directory: the free one with
+// the newest run, or else the first free one. It holds `worker_id`, unfinished files UNIQUE.tmp and
+// runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files with other names are never read or deleted.
 #pragma once
 
 #include <atomic>
@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@
 namespace rangesort::worker {
 
 class ScratchSpace;
+
+// Returns whether any worker's subdirectory of the scratch directory `root_path` has a run.
+bool has_stored_runs(const std::string& root_path);
 
 // Owns a path in scratch and its share of the size limit. Destruction deletes the file, or leaves
 // that to ScratchSpace::retry_deletions.
@@ -92,6 +96,12 @@ class ScratchSpace {
   // Continues after an error, and returns the first one.
   Status delete_abandoned_files(TimePoint cutoff) const;
 
+  // Likewise deletes the runs of one set, and the temporary files.
+  Status delete_abandoned_runs(uint64_t run_set_id) const;
+
+  // Returns the sets that have runs in those subdirectories.
+  std::set<uint64_t> list_abandoned_run_set_ids() const;
+
   // Deletes the runs and temporary files of this worker, and all abandoned ones. Returns an error
   // if any may remain.
   Status delete_all_files();
@@ -121,6 +131,7 @@ class ScratchSpace {
 
   ScratchSpace() = default;
   static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
+  static Result<LockedDirectory> lock_latest_subdirectory(const std::string& root_path);
   // Locks a new subdirectory if the present one was deleted or its disk was replaced.
   Status ensure_writable_directory(size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Result<size_t> choose_directory(uint64_t max_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -23,7 +23,8 @@ struct WorkerOptions {
   // HOST:PORT of the fetch server. Empty: any port of the address that reaches the coordinator.
   std::string listen_address;
   std::string advertise_address;  // Empty: derived from listen_address.
-  // Runs of a set that no coordinator has named for this long are deleted.
+  // Runs of a set that no coordinator has named for this long are deleted. A coordinator's
+  // --retain-failed may extend it.
   std::chrono::seconds run_retention = std::chrono::hours(72);
   // Ignores SIGINT. Ctrl-C reaches the whole process group, and a worker that exited before its
   // coordinator would count as lost.

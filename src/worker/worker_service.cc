@@ -31,6 +31,9 @@ constexpr std::chrono::seconds kMaintenancePeriod(1);
 constexpr std::chrono::milliseconds kMinIdleDuration(500);
 // An hour is short beside the default retention of three days.
 constexpr uint64_t kPeriodsPerDirectoryScan = 3600;
+// Added to --retain-failed, which counts from the end of a job, not from the last use of its runs.
+constexpr std::chrono::hours kRetentionMargin(24);
+constexpr std::chrono::years kMaxRetention(100);  // A time point spans 292 years.
 // One in each period. The last reports the readable runs within the coordinator's
 // inventory_timeout of 10 s, after which it would recompute those too.
 constexpr uint32_t kMaxInventoryAttemptCount = 8;
@@ -133,6 +136,7 @@ Status WorkerService::create_components() {
   };
   RS_ASSIGN_OR_RETURN(
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
+  abandoned_run_set_ids_ = scratch_->list_abandoned_run_set_ids();
   runs_ = std::make_unique<RunStore>(
       *scratch_, RunStore::Options{
                      .index_cache_bytes = std::max(layout.index_cache_bytes, kMinIndexCacheBytes),
@@ -176,13 +180,23 @@ Status WorkerService::serve_coordinator(const std::stop_token& stop_token) {
   return run_coordinator_link(coordinator_addresses_, secret_, outbox_, *this, stop_token);
 }
 
-void WorkerService::maintain_scratch() {
-  try_send_inventory();
-  const auto cutoff = std::chrono::system_clock::now() - options_.run_retention;
+void WorkerService::delete_expired_runs() {
+  const std::chrono::seconds retention = run_retention_;
+  if (retention.count() == 0 &&
+      std::chrono::steady_clock::now() - start_time_ < options_.run_retention) {
+    return;
+  }
+  const auto cutoff =
+      std::chrono::system_clock::now() - std::max(retention, options_.run_retention);
   runs_->delete_unused_runs(cutoff);
   if (++maintenance_count_ % kPeriodsPerDirectoryScan == 0) {
     scratch_->delete_abandoned_files(cutoff).IgnoreError();
   }
+}
+
+void WorkerService::maintain_scratch() {
+  try_send_inventory();
+  delete_expired_runs();
   scratch_->retry_deletions();
   scratch_->measure_capacity();
   scratch_->probe_disk();
@@ -211,6 +225,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());
   for (const uint64_t id : runs_->get_run_set_ids()) hello.add_stored_run_set_ids(id);
+  for (const uint64_t id : abandoned_run_set_ids_) hello.add_stored_run_set_ids(id);
   return hello;
 }
 
@@ -233,6 +248,12 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
 Status WorkerService::handle_message(proto::CoordinatorMessage message) {
   using Message = proto::CoordinatorMessage;
   switch (message.body_case()) {
+    case Message::kWelcome:
+      run_retention_ =
+          kRetentionMargin +
+          std::min<std::chrono::seconds>(
+              std::chrono::seconds(message.welcome().retain_failed_ms() / 1000), kMaxRetention);
+      break;
     case Message::kJobContext:
       return apply_context(message.job_context());
     case Message::kRunRanks:
@@ -354,8 +375,11 @@ void WorkerService::delete_runs(const proto::RunDeletion& deletion) {
   if (names.empty() && run_set_ && run_set_->get_id() == run_set_id) deactivate_run_set();
   const auto removed = std::make_shared<RunStore::RemovedRuns>(
       names.empty() ? runs_->remove_set(run_set_id) : runs_->remove_runs(run_set_id, names));
-  maintenance_thread_->post_work([this, removed] {
+  const bool is_released = deletion.is_released();
+  if (is_released) abandoned_run_set_ids_.erase(run_set_id);
+  maintenance_thread_->post_work([this, removed, run_set_id, is_released] {
     removed->clear();
+    if (is_released) scratch_->delete_abandoned_runs(run_set_id).IgnoreError();
     scratch_->measure_capacity();
     outbox_.add_message(create_heartbeat());  // The next job's maps are assigned by free space.
   });

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -38,6 +39,7 @@ class WorkerService final : private SessionHandler {
   Status create_components();
   Status start_fetch_server(const net::Address& address);
   void maintain_scratch();
+  void delete_expired_runs();
 
   Result<proto::Hello> create_hello(const net::Address& local_address) override;
   proto::WorkerMessage create_heartbeat() const override;
@@ -62,6 +64,7 @@ class WorkerService final : private SessionHandler {
   fetch::FetchServerOptions server_options_;
 
   // Used only by the thread in serve_coordinator.
+  std::set<uint64_t> abandoned_run_set_ids_;  // Of stopped workers, when this one started.
   std::shared_ptr<ActiveRunSet> run_set_;
   std::shared_ptr<const run::RunPlan> plan_;  // Of `run_set_`, without cuts until it has them.
   std::shared_ptr<const ActiveJob> job_;      // Null until `run_set_` has ranks.
@@ -69,6 +72,10 @@ class WorkerService final : private SessionHandler {
   // Used only by the maintenance thread.
   uint64_t maintenance_count_ = 0;
   std::optional<InventoryRequest> inventory_request_;  // Until its reply is sent.
+
+  // Zero until a coordinator has named its --retain-failed.
+  std::atomic<std::chrono::seconds> run_retention_{};
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
 
   // Until its first probe, a worker is no evidence that other disks work.
   std::atomic<std::chrono::steady_clock::time_point> probe_time_{};

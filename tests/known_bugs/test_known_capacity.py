@@ -1,9 +1,5 @@
 """Open bugs: jobs that fail or wait although their workers have the capacity, and lost runs."""
 
-import contextlib
-import os
-import time
-
 import numpy as np
 
 from support.checker import check_output
@@ -54,25 +50,6 @@ def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
         cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
                       memory="256MiB")
     check_success_without_shortage(cluster, job)
-
-
-@mark_known_bug(94)
-def test_runs_are_kept_for_the_time_of_retain_failed(cluster):
-    cluster.start_coordinator("--retain-failed", "168h")
-    [worker] = cluster.start(1)
-    prepare_job(cluster, create_random_job(cluster, 10_000))
-    worker.terminate()
-    paths = worker.list_run_files()
-    assert paths
-    for path in paths:
-        os.utime(path, (time.time() - 96 * 3600,) * 2)
-    worker.start()
-    cluster.wait_for_workers()
-    # The worker checks the age of its runs once a second.
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: not worker.list_run_files(), "the runs expire", timeout_seconds=15)
-    with expect_bug():
-        assert worker.list_run_files() == paths
 
 
 @mark_known_bug(95)
