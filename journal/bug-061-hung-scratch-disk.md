@@ -38,7 +38,7 @@ The model tester "waits2" found that a disk that stalled for 30 s and recovered 
 
 The same tester found that a job waited without limit for a hung holder whose input was deleted, as in 1.2. That wait now ends after `hang_timeout` too.
 
-Three tests of `HungWorkerTest` asserted the verdict after 30 s. They now assert that it does not come before 5 minutes, and comes then. They and `JobWaitsFiveMinutesForTheHolderOfRunsWithUnreadableInput` failed before. The tester's four scripts with stalls of 50 to 100 s pass.
+Three tests of `HungWorkerTest` asserted the verdict after 30 s. They now assert that it does not come before 5 minutes, and comes then. They and `JobWaitsFiveMinutesForTheHolderOfRunsWithUnreadableInput` failed before. The tester's four scripts with stalls of 50 to 100 s pass. The simulator now excuses `plan_impossible` for a stalled worker only after 5 minutes, not after one sample.
 
 ## Cost
 

@@ -12,6 +12,7 @@ constexpr int64_t kIsolationTimeoutMs = 5000;
 constexpr double kSlowFactor = 5;
 // The documented 5 s, less a heartbeat interval and a sample interval.
 constexpr int64_t kSlowWindowMs = 4400;
+constexpr int64_t kHangTimeoutMs = 300'000;
 constexpr int64_t kStallTimeoutMs = 30'000;
 constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
 // The coordinator learns of progress up to this much later.
@@ -110,7 +111,7 @@ void LossMonitor::check_large_workers() {
   const auto is_usable = [&](const auto& worker) {
     return worker->is_large() && worker->get_process()->is_alive && !is_drained(*worker) &&
            workers_[worker->get_node()].absent_epochs.empty() &&
-           !worker->get_hardware().disk.is_stalled();
+           !workers_[worker->get_node()].stall.has_lasted(world_.loop.get_time(), kHangTimeoutMs);
   };
   if (std::ranges::none_of(world_.workers, is_usable)) has_lost_large_workers_ = true;
 }

@@ -44,7 +44,7 @@ class LossMonitor {
   // Whether it is draining, or has been unreachable or stalled for the timeout.
   bool has_lost_runs(Node node) const { return workers_[node].has_lost_runs; }
   bool is_drained(const ModelWorker& worker) const;
-  // Whether at some time no large worker could take tasks.
+  // Whether at some time each large worker was absent, draining, or stalled for 5 minutes.
   bool has_lost_large_workers() const { return has_lost_large_workers_; }
 
  private:
