@@ -26,4 +26,4 @@ If the small workers do not help, a shortage fails the job 30 s later for each n
 
 ## Tests
 
-In `tests/faults/test_remaining_workers.py`, `test_small_worker_replaces_a_large_one_whose_disk_has_failed` ended with `scratch_failed` before, and in `test_job_fails_once_the_small_worker_has_failed_too` the small worker got no task. The original script passes. No test has a large worker that is merely full.
+In `tests/faults/test_remaining_workers.py`, `test_small_worker_replaces_a_large_one_whose_disk_has_failed` ended with `scratch_failed` before, and in `test_job_fails_once_the_small_worker_has_failed_too` the small worker got no task. The original script passes. `test_small_worker_replaces_a_large_one_whose_disk_fails_after_a_range` in `tests/known_bugs/test_known_capacity.py` is the expected failure. No test has a large worker that is merely full.

@@ -1,8 +1,8 @@
 # Bug 100: an overestimated stream fails the plan
 
-State: open
+State: partly fixed
 
-Known issue: A compressed file that starts with highly repetitive records can be estimated thousands of times too large, so small workers fail the job with `plan_impossible`. Raise `--memory`, or decompress that file.
+Known issue: A compressed file that starts with more than 14 MiB of highly repetitive records can be estimated thousands of times too large, so small workers fail the job with `plan_impossible`. Raise `--memory`, or decompress that file.
 
 Found by the model tester "public" (find 3), on 2b3457f.
 
@@ -16,8 +16,14 @@ A zstd stream of 91 MB that started with 1.1 MB of blank records was estimated a
 
 ## Fix
 
-Not attempted yet.
+While a sample of 1 MiB, or the one before it, compresses more than 64-fold, `measure_ratio` takes another, up to 16. The last one stands for the rest of the file.
+
+Rejected: a limit on the ratio, which would underestimate files that are repetitive throughout. Not attempted: a plan that does not enforce its limits on an estimate.
+
+## Cost
+
+The coordinator decodes up to 16 MiB instead of 1 MiB of each sampled file with such a ratio. Other files cost no more.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_stream_that_starts_with_blank_records_is_planned`. It covers zstd, not gzip.
+`test_size_of_a_stream_that_starts_with_blank_records` in `tests/integration/test_size_estimates.py` had estimates of 167 and 18,500 times the size before. The original script passes. `test_stream_that_starts_with_20_mb_of_blank_records_is_planned` in `tests/known_bugs/test_known_capacity.py` is the expected failure.

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "base/parallel.h"
 #include "base/sizes.h"
@@ -22,6 +23,9 @@ using Files = std::vector<proto::InputFile*>;
 constexpr size_t kMaxSampledFileCount = kStorageConcurrency;
 // Ends within the eighth zstd block, so that the decoder has not yet read the ninth.
 constexpr uint64_t kSampleBytes = kMiB - 1;
+// Content with a higher ratio may be blank records before the real ones, so further samples follow.
+constexpr double kMaxUsualRatio = 64;
+constexpr size_t kMaxSamplesPerFile = 16;
 // Each half holds that much at the usual ratio of 4.
 constexpr uint64_t kSampleBufferBytes = 512 * kKiB;
 // A file below this fraction of the input is never the last task of even 4,000 workers.
@@ -41,10 +45,21 @@ Result<double> measure_ratio(const proto::InputFile& file) {
   std::vector<std::byte> content(kSampleBytes);
   Prefetcher prefetcher({{&file, 0, kSampleBufferBytes / 2}}, buffer);
   ContentStream stream(file, {}, prefetcher, 0, {});
-  RS_RETURN_IF_ERROR(stream.read_content(content).status());
-  const StreamPosition position = stream.get_decoded_position();
-  return static_cast<double>(position.content_offset) /
-         static_cast<double>(position.compressed_offset);
+  StreamPosition position{};
+  double ratio = 0;  // Of the last sample, which stands for the rest of the file.
+  for (size_t count = 0; count < kMaxSamplesPerFile; ++count) {
+    RS_RETURN_IF_ERROR(stream.read_content(content).status());
+    const StreamPosition previous = std::exchange(position, stream.get_decoded_position());
+    if (position.compressed_offset == previous.compressed_offset) break;
+    const double previous_ratio = std::exchange(
+        ratio, static_cast<double>(position.content_offset - previous.content_offset) /
+                   static_cast<double>(position.compressed_offset - previous.compressed_offset));
+    // The sample after a repetitive one may still be partly repetitive.
+    if (std::max(ratio, previous_ratio) <= kMaxUsualRatio) break;
+  }
+  const double stored_bytes = std::max<double>(file.compressed_bytes(), 1);
+  const double unread_bytes = stored_bytes - static_cast<double>(position.compressed_offset);
+  return (static_cast<double>(position.content_offset) + ratio * unread_bytes) / stored_bytes;
 }
 
 // Each of `groups` has the files of one format.

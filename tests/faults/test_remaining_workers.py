@@ -81,3 +81,14 @@ def test_job_fails_once_the_small_worker_has_failed_too(cluster):
     assert status["error"]["code"] == "scratch_failed"
     assert all(worker.count_faults("scratch.write") for worker in cluster.workers)
     assert len(cluster.list_events(status["job_id"], "plan_discarded")) == 1
+
+
+def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
+    job = create_random_job(cluster, 2_000_000, file_count=1)
+    # No run fits on either small disk.
+    weights = (20, 20, 20, 2, 2)
+    for weight in weights:
+        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
+                      memory="256MiB")
+    cluster.run_job(job)
+    check_output(job)

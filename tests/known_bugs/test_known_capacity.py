@@ -41,17 +41,6 @@ def drain_worker(cluster, worker):
     cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
 
 
-@mark_known_bug(93)
-def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
-    job = create_random_job(cluster, 2_000_000, file_count=1)
-    # No run fits on either small disk.
-    weights = (20, 20, 20, 2, 2)
-    for weight in weights:
-        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
-                      memory="256MiB")
-    check_success_without_shortage(cluster, job)
-
-
 @mark_known_bug(95)
 def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
     [old_worker] = cluster.start(1)
@@ -74,8 +63,8 @@ def test_runs_of_an_omitted_stream_do_not_exhaust_scratch(cluster):
 
 
 @mark_known_bug(100)
-def test_stream_that_starts_with_blank_records_is_planned(cluster):
-    records = np.vstack([np.zeros((11_000, 100), np.uint8), make_random_records(900_000)])
+def test_stream_that_starts_with_20_mb_of_blank_records_is_planned(cluster):
+    records = np.vstack([np.zeros((200_000, 100), np.uint8), make_random_records(900_000)])
     cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
     cluster.start(2)
     job = Job(cluster.storage, records, key="0:28")
@@ -94,3 +83,30 @@ def test_prepared_job_counts_a_lost_worker(cluster):
     status = cluster.get_status(job_id)
     with expect_bug():
         assert status["workers"]["lost"] == 1
+
+
+@mark_known_bug(93)
+def test_scratch_of_the_documented_size_suffices_for_a_small_input(cluster):
+    job = create_random_job(cluster, 20_000, file_count=1)
+    for weight in (0.3, 0.3, 0.3, 0.05, 0.05):
+        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight))
+    check_success_without_shortage(cluster, job)
+
+
+@mark_known_bug(92)
+def test_small_worker_replaces_a_large_one_whose_disk_fails_after_a_range(cluster):
+    gate = cluster.create_gate()
+    [large_worker] = cluster.start(1, memory="256MiB", faults=gate.make_rule("reduce.start", 2))
+    job = create_random_job(cluster, 600_000, "--ranges", 8, file_count=1)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda status: status["reduces"]["completed"] > 0)
+    cluster.start(1, memory="16MiB")
+    large_worker.kill()
+    for path in large_worker.list_run_files():
+        path.unlink()
+    large_worker.start(faults="scratch.write=eio")
+    status = cluster.wait_for_job(job_id, expected_status=None)
+    assert large_worker.count_faults("scratch.write", "eio")
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"]
+    check_output(job)

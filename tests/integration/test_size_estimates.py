@@ -1,0 +1,23 @@
+"""The estimated size of a compressed file does not rest on a repetitive start."""
+
+import numpy as np
+import pytest
+
+from support.checker import check_output
+from support.compressors import compress_gzip, compress_zstd
+from support.records import Job, make_random_records
+
+
+@pytest.mark.parametrize("suffix, compress", [("zst", compress_zstd), ("gz", compress_gzip)])
+@pytest.mark.parametrize("blank_count, random_count", [(11_000, 100_000), (300_000, 0)])
+def test_size_of_a_stream_that_starts_with_blank_records(cluster, suffix, compress, blank_count,
+                                                         random_count):
+    records = np.vstack([np.zeros((blank_count, 100), np.uint8), make_random_records(random_count)])
+    cluster.storage.write_file(f"input/a.dat.{suffix}", compress(records.tobytes()))
+    cluster.start_coordinator()
+    job = Job(cluster.storage, records, key="0:28")
+    job_id = cluster.submit_job(job)
+    assert 0.5 < cluster.get_status(job_id)["input_bytes"] / records.size < 2
+    cluster.start(2)
+    cluster.wait_for_job(job_id)
+    check_output(job)
