@@ -14,7 +14,7 @@ One disk of four was read-only. Every attempt to map a stream failed. With raw i
 
 ## Fix
 
-`choose_directory` skips a directory that `access` does not find writable, so a read-only or absent disk costs no attempt. After a write error other than a lack of space, a directory is the last choice for six hours. A shorter time would let a long stream fail on it repeatedly.
+`choose_directory` skips a directory that is read-only or absent, which then costs no attempt. At first any error of `access` counted, but that call ignores capabilities, and five tests of `test_output_access.py` failed. After a write error other than a lack of space, a directory is the last choice for six hours. A shorter time would let a long stream fail on it repeatedly.
 
 A write is not repeated within its attempt, because the sorted records are consumed. So each disk that fails only while it is written costs one attempt, and three such disks on a sole worker can still fail one command. Its repetition avoids them.
 

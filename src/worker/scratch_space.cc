@@ -311,7 +311,8 @@ Status ScratchSpace::ensure_writable_directory(size_t index) {
     RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));
     if (index == 0) load_worker_id(directory.path).IgnoreError();  // For probe_disk.
   }
-  if (::access(directory.path.c_str(), W_OK) == 0) return absl::OkStatus();
+  // Other errors are left to the write, since access ignores the capabilities of the process.
+  if (::access(directory.path.c_str(), W_OK) == 0 || errno != EROFS) return absl::OkStatus();
   return make_errno_error(errno, "access", directory.path);
 }
 
