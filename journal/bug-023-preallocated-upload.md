@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`), or is on a file system that reports no extents, such as ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines. Conversely, on XFS a complete sparse copy with 4 KiB of zeros is taken for such an upload; pass `--include`.
+Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`, or on tmpfs with huge pages), or is on a file system that reports no extents, such as ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines. Conversely, on XFS a complete sparse copy with 4 KiB of zeros is taken for such an upload; pass `--include`.
 
 Known from the journal (K4), and reproduced by a model on 2b3457f.
 
@@ -30,6 +30,8 @@ The model tester "writers" found three gaps:
 - With a header, a wholly unwritten file of one page was sorted. That is fixed, with `test_unwritten_upload_of_one_page_with_a_header_is_refused`.
 - A store through a mapping makes a whole large folio written, so a gap of up to 2 MiB has no unwritten extent. That stays open, without a test of its own: like the rest of one block, it has the bytes and extents of written zeros.
 - XFS allocates beyond the end of a growing file, so a writer that seeks over zeros leaves an unwritten extent in a complete file, which 1.2 sorted. Its extents equal those of a stalled upload in segments. The refusal stays, because it names the file and its override, whereas the old result was silently wrong. It has no test, since the tests have no XFS.
+
+The model tester "input3" (find 6) showed that on tmpfs with `huge=always` the unwritten rest of a 2 MiB page is not a hole. Like the rest of a block, it cannot be told from written zeros.
 
 ## Cost
 

@@ -20,7 +20,9 @@ POSIX files keep the old rule: a new file has another version, so a listed file 
 
 ## Cost
 
-Each repetition counts towards the job's limit of input changes. An object that is always listed but never served fails the job, also under `--max-bad-files`.
+Each repetition counts towards the job's limit of input changes.
+
+The model tester "input3" (find 2) showed that `--max-bad-files` no longer covered an object that is always listed but never served. After a 404, the worker now lists that key and reads it again; if it is listed and still absent, it is a bad file. `test_object_that_is_listed_but_never_served_is_a_bad_file` failed before.
 
 ## Tests
 

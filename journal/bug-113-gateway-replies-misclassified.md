@@ -21,6 +21,8 @@ Both readers apply two rules within their retry loops.
 
 The optional listing for late outputs and the query of a bucket's versioning do not retry such a 404, since a gateway may lack those requests. Confirming every 404 to a HEAD was rejected: it doubles the requests for absent keys.
 
+The model tester "input3" (find 3) got a warning of a late output that did not exist, behind a gateway that answers listings and absent keys with a bare 404. A guessed name now counts only if its manifest is served. Such a read still waits 30 s. Only the tester's script covers this.
+
 ## Cost
 
 No further request to Amazon S3 or MinIO. Without request ids, one GET for each HEAD of an absent key. Without `Content-Length`, one HEAD for each document. A web server that is mistaken for the endpoint is retried for 30 s, and a gateway must pass on the store's 404.

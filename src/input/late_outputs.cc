@@ -60,8 +60,10 @@ Result<std::vector<std::string>> list_late_output_urls(const std::string& parent
   std::vector<std::string> urls;
   for (std::string& url : candidates) {
     const Status status = storage::pin_file(storage::join_url(url, output::kManifestName)).status();
-    // S3 denies the request for an absent key to a client that may not list it.
-    if (absl::IsNotFound(status) || (absl::IsPermissionDenied(status) && !entries.ok())) continue;
+    // A store that refuses listings may answer for an absent key with any error.
+    if (absl::IsNotFound(status) ||
+        (!status.ok() && !entries.ok() && (is_s3_url(url) || absl::IsPermissionDenied(status))))
+      continue;
     urls.push_back(std::move(url));
   }
   return urls;

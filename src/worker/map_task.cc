@@ -105,6 +105,18 @@ struct MapState {
 
 // Reads a split once. Where the arena has idle memory, it reads the next run while other threads
 // write the previous ones.
+// A store's index can keep an object that it does not serve.
+bool is_listed_but_absent(const proto::InputFile& file) {
+  const Result<storage::Storage*> storage = storage::get_storage(file.url());
+  bool is_listed = false;
+  const auto compare_first_key = [&](const storage::FileInfo& key) {
+    is_listed = key.url == file.url();
+    return false;
+  };
+  return storage.ok() && (*storage)->list_keys({file.url()}, compare_first_key).ok() && is_listed &&
+         absl::IsNotFound(storage::check_readable(file));
+}
+
 class SplitMapper {
  public:
   SplitMapper(MapState& state, const InputMemory& memory)
@@ -170,7 +182,7 @@ class SplitMapper {
     const Failure failure = make_task_failure(attach_failure_cause(status, ErrorSource::kInput));
     if (failure.cause() == Failure::INPUT_CHANGED) return status;
     // An absent object is no bad file: the seal's listing lacks it, or it has been sent again.
-    if (!absl::IsNotFound(status) || !is_s3_url(file.url())) {
+    if (!absl::IsNotFound(status) || !is_s3_url(file.url()) || is_listed_but_absent(file)) {
       proto::BadFile& bad_file = *file_failure_.add_bad_files();
       bad_file.set_url(file.url());
       bad_file.set_code(proto::convert_to_job_error(failure, "").code());
