@@ -50,7 +50,7 @@ The model tester "core2" (finds 3 to 5) found more:
 
 The model tester "state2" (finds 2 to 4) broke an earlier form of that fix, a single file for all states. One cluster's lines refused another's jobs, deleting them left the first cluster unprotected, and a hung mount of one blocked the other's start. Each state has its own file again.
 
-`test_mount_that_was_removed_permanently_can_be_left_out[forget]` failed once under load, and left no log. Reading found two races with its edit in place, in which a deleted line came back. A truncation sets the size before the modification time, so an empty file could look old; the 10 s now count from the first read of the empty file. And the thread saved the mounts of the start after an empty read, even if its second read found the edited file; it now saves them once for each file ID. The first race has a test. Neither is proven to be the cause of that failure.
+`test_mount_that_was_removed_permanently_can_be_left_out[forget]` failed once under load, and left no log. Reading found two races with its edit in place, in which a deleted line came back. A truncation sets the size before the modification time, so an empty file could look old; the 10 s now count from the first read of the empty file. And the thread saved the mounts of the start after an empty read, even if its second read found the edited file; it now saves them once for each file ID. Each race has a test that forces it. Neither is proven to be the cause of that failure, which 120 repeats on the earlier code did not show again.
 
 Rejected:
 
@@ -87,6 +87,6 @@ In `tests/faults/test_known_mounts.py`, all tests but the ordinary case `test_fi
 
 In `tests/faults/test_undetected_mounts.py`, all but the ordinary case `reused` fail on a424ffb.
 
-In `tests/faults/test_saved_mounts.py`, `test_saved_mounts_apply_only_to_their_state[other-False]` and `test_truncated_file_with_an_old_modification_time_counts_as_an_edit` fail on 8033cd0. The scripts of finds 2 to 4 of "state2" and of find 3 of "core2" pass.
+In `tests/faults/test_saved_mounts.py`, `test_saved_mounts_apply_only_to_their_state[other-False]`, `test_line_stays_deleted_if_the_edit_ends_after_an_empty_read` and `test_truncated_file_with_an_old_modification_time_counts_as_an_edit` fail on 8033cd0. The scripts of finds 2 to 4 of "state2" and of find 3 of "core2" pass.
 
 The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.

@@ -1,5 +1,6 @@
 """Which file of known mounts a coordinator uses, and what the lines of its start cover."""
 
+import contextlib
 import os
 import time
 
@@ -8,6 +9,7 @@ import pytest
 from support.checker import check_output
 from support.fuse_mounts import mount_storage
 from support.namespace import Namespace
+from support.process import wait_until
 from support.records import create_job, make_records, write_records
 from support.storage import PosixStorage
 
@@ -85,7 +87,9 @@ def test_truncated_file_with_an_old_modification_time_counts_as_an_edit(cluster,
     bind_volume(cluster, host, path)
     cluster.start(1)
     cluster.run_job(job)
+    cluster.workers[0].kill()
     host.run_command("umount", "--lazy", path)
+    cluster.workers[0].start()
     [file_path] = (cluster.directory / ".local").rglob("mounts-*")
     text = file_path.read_text()
     file_path.write_text("")
@@ -96,6 +100,32 @@ def test_truncated_file_with_an_old_modification_time_counts_as_an_edit(cluster,
     file_path.write_text(text)
     delete_saved_lines(cluster, path)
     cluster.run_job(job)
+
+
+def test_line_stays_deleted_if_the_edit_ends_after_an_empty_read(cluster, storage, host):
+    """A FIFO holds the coordinator's periodic read, which returns nothing, until the edit's end."""
+    def open_fifo():
+        with contextlib.suppress(OSError):  # ENXIO until it has a reader.
+            return os.open(file_path, os.O_WRONLY | os.O_NONBLOCK)
+
+    path = storage.root / "input/depot"
+    job = create_job(storage, make_records(1000))
+    bind_volume(cluster, host, path)
+    cluster.start(1)
+    cluster.run_job(job)
+    cluster.workers[0].kill()
+    host.run_command("umount", "--lazy", path)
+    cluster.workers[0].start()
+    [file_path] = (cluster.directory / ".local").rglob("mounts-*")
+    edited_path, fifo_path = cluster.directory / "edited", cluster.directory / "fifo"
+    edited_path.write_text("".join(line for line in file_path.read_text().splitlines(keepends=True)
+                                   if not line.startswith(f"{path}\t")))
+    os.mkfifo(fifo_path)
+    fifo_path.rename(file_path)
+    descriptor = wait_until(open_fifo, "the coordinator reads the file")
+    edited_path.rename(file_path)
+    os.close(descriptor)
+    assert not is_refused(cluster, job.replace(output="second"))
 
 
 def test_prepared_file_with_a_future_time_can_be_withdrawn_on_sshfs(cluster, storage):
