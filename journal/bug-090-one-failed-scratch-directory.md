@@ -25,3 +25,5 @@ Three more system calls for each run file. After one transient error, a worker w
 ## Tests
 
 In `tests/faults/test_scratch_disks.py`, `test_job_survives_one_failed_scratch_directory_of_four` ended with `scratch_failed` before, and `test_disk_with_a_write_error_gets_no_further_run` found runs on both disks. The original script passes.
+
+The model tester "input3" found that a failed rename did not count as a write error. `ScratchSpaceTest.AvoidsADirectoryAfterAFailedRename` failed before, and its script passes.

@@ -18,12 +18,15 @@ A run that cannot be opened for a transient error is lost once that has lasted 3
 
 The first fix lost it at once, except for `EMFILE`, `ENFILE` and `ENOMEM`. The model tester "waits2" found that a timeout of under 1 s on all disks then used up the 16 losses of a run and failed the job, and that those three errors still blocked it without limit. Both of its scripts pass.
 
+The model tester "input3" then found that a longer timeout on all disks still failed the job, because the reruns could not write. `ETIMEDOUT` and `ESTALE` of a map's scratch now count as unavailable storage, for which a job waits 15 minutes. Its script passes.
+
 ## Cost
 
-Reducers wait 30 s for such a disk. A shortage of descriptors of 30 s reruns maps.
+Reducers wait 30 s for such a disk. A shortage of descriptors of 30 s reruns maps. So does a timeout of over 30 s on all disks, after which 1.2 reused the runs: a worker cannot tell whether the others are affected.
 
 ## Tests
 
 `test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed`: before the fix, the job was still running after 60 s. The original script passes.
 
 `test_brief_timeouts_lose_no_run` had `run_lost` events with the first fix.
+`test_job_waits_while_writes_to_its_only_scratch_time_out` had a failed job.

@@ -224,7 +224,9 @@ Status ScratchFile::rename_to_run(uint64_t run_set_id, uint64_t run_name, uint64
   std::string run_path = fmt::format("{}/{:016x}-{:016x}-{}.run", storage::get_parent_url(path_),
                                      run_set_id, run_name, generate_random_id());
   if (std::rename(path_.c_str(), run_path.c_str()) != 0) {
-    return make_errno_error(errno, "rename", path_);
+    Status error = make_errno_error(errno, "rename", path_);
+    space_.record_write_error(error);
+    return error;
   }
   path_ = std::move(run_path);
   space_.used_bytes_ -= std::exchange(size_bytes_, size_bytes) - size_bytes;

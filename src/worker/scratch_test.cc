@@ -92,6 +92,15 @@ TEST_F(ScratchSpaceTest, UsesDirectoriesInTurn) {
   }
 }
 
+TEST_F(ScratchSpaceTest, AvoidsADirectoryAfterAFailedRename) {
+  const auto space = ScratchSpace::open({root_ / "a", root_ / "b"}, {}).value();
+  ASSERT_FALSE(space->create_file(1)->rename_to_run(kRunSetId, 0, 0).ok());  // It was not written.
+  for (int count = 0; count < 2; ++count) {
+    const fs::path path = space->create_file(1)->get_path();
+    EXPECT_EQ(path.parent_path().parent_path(), root_ / "b");
+  }
+}
+
 TEST_F(ScratchSpaceTest, RecreatesDeletedDirectory) {
   const auto space = open_space();
   fs::remove_all(root_);
