@@ -36,7 +36,7 @@ Rejected: marking the worker slow while an attempt hangs. That also affects back
 
 The model tester "waits2" found that a disk that stalled for 30 s and recovered now failed a job, or made it omit an intact file, where 1.2 had succeeded. So only assignment and `blocked_reason` use the 30 s. Everything else above waits for `hang_timeout`, 5 minutes, which is also the time of a widespread stall. The 15 minutes of a storage outage were not tried: they equal the simulator's whole time for a job. A longer stall still has these effects, and the error does not name the stalled worker.
 
-The same tester found that a job waited without limit for a hung holder whose input was deleted, as in 1.2. That wait now ends after `hang_timeout` too.
+The same tester found that a job waited without limit for a hung holder whose input was deleted, as in 1.2. That wait now ends after `hang_timeout` too. In its script the job takes about 10 minutes, because a digest of the deleted file then hangs on that worker for another `hang_timeout`.
 
 Three tests of `HungWorkerTest` asserted the verdict after 30 s. They now assert that it does not come before 5 minutes, and comes then. They and `JobWaitsFiveMinutesForTheHolderOfRunsWithUnreadableInput` failed before. The tester's four scripts with stalls of 50 to 100 s pass. The simulator now excuses `plan_impossible` for a stalled worker only after 5 minutes, not after one sample.
 
