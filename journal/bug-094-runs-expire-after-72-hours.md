@@ -26,4 +26,4 @@ A new field in the protocol. A worker that finds no coordinator keeps old runs f
 
 ## Tests
 
-`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. No test steps a clock.
+`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. A worker's clock step is an expected failure in `tests/known_bugs/test_known_capacity.py`, emulated by older modification times.

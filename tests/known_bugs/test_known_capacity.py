@@ -1,5 +1,8 @@
 """Open bugs: jobs that fail or wait although their workers have the capacity, and lost runs."""
 
+import os
+import time
+
 import numpy as np
 
 from support.checker import check_output
@@ -110,3 +113,21 @@ def test_small_worker_replaces_a_large_one_whose_disk_fails_after_a_range(cluste
     with expect_bug():
         assert status["state"] == "succeeded", status["error"]
     check_output(job)
+
+
+@mark_known_bug(94)
+def test_runs_of_a_prepared_job_survive_a_forward_step_of_the_clock_of_their_worker(cluster):
+    """Older modification times are what a worker sees of such a step."""
+    [worker] = cluster.start(1)
+    prepare_job(cluster, create_random_job(cluster, 10_000))
+    worker.terminate()
+    paths = worker.list_run_files()
+    assert paths
+    for path in paths:
+        os.utime(path, (time.time() - 4 * 24 * 3600,) * 2)
+    worker.start(faults="scratch.probe=sleep:0")
+    cluster.wait_for_workers()
+    count = worker.count_faults("scratch.probe")
+    wait_until(lambda: worker.count_faults("scratch.probe") > count + 1, "two probes start")
+    with expect_bug():
+        assert worker.list_run_files() == paths
