@@ -568,8 +568,8 @@ check_unsorted_night() {
     cause=" $reply"
   fi
   report_problem "$EXIT_INCOMPLETE" "${2#--} is not sorted, because output=$(get_output_url "$1" 0) \
-does not exist: run the nightly command for that night, or archive the input if its outputs were \
-merged and deleted.$cause"
+does not exist: run the nightly command for that night, with --allow-empty if it excludes all its \
+files, or archive the input if its outputs were merged and deleted.$cause"
 }
 
 # Usage: verify_outputs DAY_OFFSET NEW_INDEX. This command has written the outputs from NEW_INDEX.

@@ -7,6 +7,7 @@
 
 #include "base/late_output.h"
 #include "base/refusal_reason.h"
+#include "input/file_names.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
 #include "storage/storage.h"
@@ -33,17 +34,49 @@ struct RecordedJob {
   output::Manifest manifest;
   proto::InputOptions options;  // Without its transient patterns.
   bool marks_transient_patterns = true;
+  std::vector<std::string> holder_urls;  // The excluded outputs with files of its input.
 };
 
-Result<RecordedJob> read_job(const std::string& output_url, Result<output::Manifest> manifest) {
+Result<RecordedJob> read_job(
+    const std::string& output_url, Result<output::Manifest> manifest,
+    const output::FileConsumer& consume_file = [](const proto::InputFile&) {}) {
   RS_RETURN_IF_ERROR(manifest.status());
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
-  RS_ASSIGN_OR_RETURN(
-      output::InputList list,
-      output::read_input_list(*storage, output_url, *manifest, [](const proto::InputFile&) {}));
+  RS_ASSIGN_OR_RETURN(output::InputList list,
+                      output::read_input_list(*storage, output_url, *manifest, consume_file));
   *list.options.mutable_exclude_patterns() =
       subtract_patterns(list.options.exclude_patterns(), list.options.transient_exclude_patterns());
-  return RecordedJob{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
+  RecordedJob job{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
+  if (!list.provenance) return job;
+  for (const proto::Exclusion& exclusion : list.provenance->exclusions()) {
+    if (exclusion.shares_input()) job.holder_urls.push_back(exclusion.output_url());
+  }
+  return job;
+}
+
+// Returns the patterns of `first` that match a file of the late output at `url`.
+Result<Patterns> find_overridden_patterns(const std::string& url, const RecordedJob& late,
+                                          const RecordedJob& first) {
+  std::vector<std::string> file_urls;
+  RS_RETURN_IF_ERROR(read_job(url, late.manifest, [&](const proto::InputFile& file) {
+                       file_urls.push_back(file.url());
+                     }).status());
+  proto::JobRequest request;
+  request.mutable_input_urls()->Add(first.manifest.input_urls.begin(),
+                                    first.manifest.input_urls.end());
+  const auto count_selected_files = [&] {
+    const input::InputMatcher matcher(request);
+    return std::ranges::count_if(
+        file_urls, [&](const auto& file_url) { return matcher.is_selected(file_url); });
+  };
+  const auto file_count = count_selected_files();
+  Patterns patterns;
+  std::string& tested_pattern = *request.mutable_input_options()->add_exclude_patterns();
+  for (const std::string& pattern : first.options.exclude_patterns()) {
+    tested_pattern = pattern;
+    if (count_selected_files() < file_count) *patterns.Add() = pattern;
+  }
+  return patterns;
 }
 
 // What the next late job of a night inherits.
@@ -54,15 +87,14 @@ struct NightOptions {
   Patterns ended_patterns;
 };
 
-// Whether the late output at `url` was sorted with its night's options. One may instead hold a
-// single named file, remain of a deleted first output, or have the patterns of another night
-// from 1.2.
-bool has_night_options(const std::string& url, const RecordedJob& late, const RecordedJob& first) {
+// Whether the late output at `url` was sorted from its night's input. One may instead hold a single
+// named file, or remain of a deleted first output.
+bool continues_night(const std::string& url, const RecordedJob& late, const RecordedJob& first) {
   const std::vector<std::string>& first_urls = first.manifest.input_urls;
   const absl::flat_hash_set<std::string_view> input_urls(first_urls.begin(), first_urls.end());
   const bool precedes_first = std::ranges::count(first.options.excluded_output_urls(), url) > 0 &&
                               late.manifest.commit_unix_ms <= first.manifest.commit_unix_ms;
-  return late.marks_transient_patterns && !precedes_first &&
+  return !precedes_first &&
          std::ranges::any_of(late.manifest.input_urls, [&](const std::string& input_url) {
            return input_urls.contains(input_url);
          });
@@ -90,7 +122,13 @@ Result<NightOptions> read_night_options(const std::string& output_url) {
     Result<RecordedJob> late = read_job(url, output::read_manifest(url));
     if (absl::IsNotFound(late.status())) continue;
     RS_RETURN_IF_ERROR(late.status());
-    if (!has_night_options(url, *late, *first)) continue;
+    if (!continues_night(url, *late, *first)) continue;
+    if (!late->marks_transient_patterns) {
+      // Its options may be another night's, so only its files show that a pattern has ended.
+      RS_ASSIGN_OR_RETURN(const Patterns patterns, find_overridden_patterns(url, *late, *first));
+      add_patterns(patterns, night.ended_patterns);
+      continue;
+    }
     add_patterns(
         subtract_patterns(first->options.exclude_patterns(), late->options.exclude_patterns()),
         night.ended_patterns);
@@ -104,8 +142,8 @@ Result<NightOptions> read_night_options(const std::string& output_url) {
 }
 
 // As inherit_options. Returns whether `request` had an exclusion that is new to that night.
-Result<bool> apply_options(const std::string& output_url, proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+bool apply_options(const std::string& output_url, const NightOptions& night,
+                   proto::JobRequest& request) {
   const output::Manifest& manifest = night.job.manifest;
   const proto::InputOptions& inherited = night.job.options;
   request.set_record_size(manifest.record_size);
@@ -125,7 +163,6 @@ Result<bool> apply_options(const std::string& output_url, proto::JobRequest& req
           });
   for (const std::string& url :
        subtract_patterns(inherited.excluded_output_urls(), options.excluded_output_urls())) {
-    // A deleted output holds no file.
     if (!absl::IsNotFound(output::read_manifest(url).status()))
       options.add_excluded_output_urls(url);
   }
@@ -150,11 +187,24 @@ Result<bool> apply_options(const std::string& output_url, proto::JobRequest& req
 }  // namespace
 
 Status inherit_options(const std::string& output_url, proto::JobRequest& request) {
-  return apply_options(output_url, request).status();
+  RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+  apply_options(output_url, night, request);
+  for (const std::string& url : night.job.holder_urls) {
+    if (get_first_output_url(url) == get_first_output_url(output_url) ||
+        !absl::IsNotFound(output::read_manifest(url).status()))
+      continue;
+    request.set_listing_refusal(fmt::format(
+        "output={} left files of this input to output={}, which is missing, so they may already be "
+        "sorted; repeat the command of output={}: with --exclude-sorted and the new URL if that "
+        "output was moved or merged, or without it to sort those files again",
+        output_url, url, get_first_output_url(output_url)));
+  }
+  return {};
 }
 
 Status record_exclusions(const std::string& output_url, proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const bool has_new_exclusion, apply_options(output_url, request));
+  RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+  const bool has_new_exclusion = apply_options(output_url, night, request);
   proto::InputOptions& options = *request.mutable_input_options();
   if (!has_new_exclusion) {
     return attach_reason(

@@ -9,6 +9,7 @@
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/refusal_reason.h"
 #include "base/runtime.h"
 #include "base/sizes.h"
 #include "coordinator/excluded_outputs.h"
@@ -56,11 +57,17 @@ void inherit_columns(const std::set<std::string>& columns, const sort::RecordLay
 
 void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission,
                    const std::stop_token& stop_token) {
+  Result<input::InputListing> listing = input::inspect_inputs(submission.request, {stop_token});
   if (const std::string& refusal = submission.request.listing_refusal(); !refusal.empty()) {
-    submission.inputs = absl::InvalidArgumentError(refusal);
+    // An input without unsorted records cannot repeat any, so it keeps its own refusal.
+    const Status status = listing.ok() ? listing->refusal : listing.status();
+    const std::string reason = get_attached_reason(status);
+    const bool is_empty =
+        reason == kReasonAllSorted || reason == kReasonNoFiles || reason == kReasonNoRecords;
+    submission.inputs =
+        is_empty || absl::IsUnavailable(status) ? status : absl::InvalidArgumentError(refusal);
     return;
   }
-  Result<input::InputListing> listing = input::inspect_inputs(submission.request, {stop_token});
   if (!listing.ok()) {
     submission.inputs = listing.status();
     return;

@@ -171,6 +171,13 @@ class ExcludedOutputReader {
     output::OutputSources orphans{.output_url = excluded_.outputs[output_index].output_url};
     const bool has_same_input =
         get_first_output_url(orphans.output_url) == get_first_output_url(request_.output_url());
+    if (has_same_input) {
+      // A night's late job must not sort the files that the night left to other outputs.
+      const std::vector<proto::Exclusion> exclusions = excluded_.outputs[output_index].exclusions;
+      for (const proto::Exclusion& exclusion : exclusions) {
+        if (exclusion.shares_input()) RS_RETURN_IF_ERROR(add_holder(exclusion.output_url()));
+      }
+    }
     const std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
     for (const proto::SkippedCopy& copy : copies) {
       if (copy.output_url().empty() ||

@@ -216,6 +216,13 @@ class SortedExclusion {
 
   // Tells readers whether this input continues that of an excluded output, or has replaced it.
   void record_exclusions(std::span<const ListedOutput> outputs) {
+    // Later jobs do not inherit a transient pattern, such as the `*` of --record-exclusions.
+    proto::JobRequest lasting_request = request_;
+    auto& patterns = *lasting_request.mutable_input_options()->mutable_exclude_patterns();
+    for (const std::string& pattern : request_.input_options().transient_exclude_patterns()) {
+      patterns.erase(std::remove(patterns.begin(), patterns.end(), pattern), patterns.end());
+    }
+    const InputMatcher lasting_matcher(lasting_request);
     for (size_t index = 0; index < outputs.size(); ++index) {
       proto::Exclusion& exclusion = *selection_.provenance.add_exclusions();
       exclusion.set_output_url(outputs[index].url);
@@ -228,6 +235,12 @@ class SortedExclusion {
         has_lost_source = has_lost_source || !is_present;
       }
       exclusion.set_has_intact_sources(exclusion.shares_input() && !has_lost_source);
+      if (exclusion.shares_input() || request_.input_options().transient_exclude_patterns().empty())
+        continue;
+      exclusion.set_shares_input(
+          std::ranges::any_of(excluded_outputs_[index].files, [&](const proto::SourceFile& source) {
+            return lasting_matcher.is_selected(source.url());
+          }));
     }
   }
 

@@ -176,9 +176,7 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
   writer.add_member("max_bad_files", options.max_bad_file_count());
   add_strings("include", options.include_patterns(), writer);
   add_strings("exclude", options.exclude_patterns(), writer);
-  if (!options.exclude_patterns().empty()) {
-    add_strings("transient_exclude", options.transient_exclude_patterns(), writer);
-  }
+  add_strings("transient_exclude", options.transient_exclude_patterns(), writer);
   add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   writer.add_array("files", files.size(), [&](size_t index) {
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
@@ -313,8 +311,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
     derive_skipped_copies(provenance);
     list.provenance = std::move(provenance);
   }
-  list.marks_transient_patterns =
-      list.options.exclude_patterns().empty() || root.has_member("transient_exclude");
+  list.marks_transient_patterns = root.has_member("transient_exclude");
   list.options.set_header_bytes(root.get_optional("header_bytes").get_unsigned());
   if (root.has_member("record_terminator")) {
     const auto terminator = parse_terminator_name(root["record_terminator"].get_string());

@@ -33,7 +33,8 @@ struct InputList {
   std::vector<proto::InputFile> files;          // In input order.
   std::optional<proto::Provenance> provenance;  // Absent in a list of release 1.0.
   proto::InputOptions options;
-  // False if it has exclusions, and a release up to 1.2 wrote it, which marked none as transient.
+  // False if a release up to 1.2 wrote it, whose late jobs could have the patterns of another
+  // night.
   bool marks_transient_patterns = true;
 };
 

@@ -278,20 +278,73 @@ def test_day_directory_with_an_excluded_file_of_another_date_is_prepared_and_sor
     nights.check_outputs()
 
 
-@pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
-def test_file_that_a_night_left_to_another_output_is_not_sorted_again(cluster, nights, is_late):
+def sort_urgent_file(nights, is_late, *options):
+    """Sorts one file of the first night into another output, which that night then excludes."""
     if is_late:
         nights.sort_day(DAYS[0])
     records = nights.deliver_file(DAYS[0], "urgent.dat")
-    cluster.run_job(nights.make_job(f"{DAYS[0]}/urgent.dat").replace(output="sorted/urgent",
-                                                                     records=records))
+    nights.cluster.run_job(nights.make_job(f"{DAYS[0]}/urgent.dat").replace(
+        output="sorted/urgent", records=records))
     for _ in range(2):
-        nights.sort_day(DAYS[0], "--exclude-sorted", nights.storage.get_url("sorted/urgent"))
+        nights.sort_day(DAYS[0], "--exclude-sorted", nights.storage.get_url("sorted/urgent"),
+                        *options)
     assert len(nights.list_outputs()) == 2 + is_late
+
+
+def end_exclusion(nights, *options):
+    job = nights.make_job(DAYS[0], *options, "--exclude-sorted",
+                          nights.storage.get_url(f"sorted/{DAYS[0]}"))
+    late_index = sum(name.startswith(DAYS[0]) for name in nights.list_outputs())
+    job = job.replace(output=f"sorted/{DAYS[0]}-late-{late_index}")
+    run_nightly(nights.cluster, job)
+    return job
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
+def test_file_that_a_night_left_to_another_output_is_not_sorted_again(nights, is_late):
+    sort_urgent_file(nights, is_late)
     nights.deliver_file(DAYS[0], "b.dat")
     nights.sort_day(DAYS[1])
     nights.check_outputs()
     nights.delete_output("urgent")
+    assert "sorted/urgent, which is missing" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    end_exclusion(nights)
+    nights.deliver_file(DAYS[0], "c.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("command", ["repeat", "end_exclusion"])
+def test_own_command_does_not_sort_a_file_that_its_night_left_to_another_output(nights, command):
+    if command == "repeat":
+        sort_urgent_file(nights, True)
+        nights.deliver_file(DAYS[0], "b.dat")
+        nights.sort_day(DAYS[0])
+    else:
+        nights.deliver_file(DAYS[0], "b.dat")
+        sort_urgent_file(nights, False, "--exclude", "b.dat")
+        end_exclusion(nights)
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
+def test_next_night_does_not_sort_the_file_of_a_moved_output_again(nights, is_late):
+    sort_urgent_file(nights, is_late)
+    (nights.storage.root / "sorted/urgent").rename(nights.storage.root / "sorted/billed")
+    nights.deliver_file(DAYS[0], "b.dat")
+    assert "sorted/urgent, which is missing" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    nights.sort_day(DAYS[0], "--exclude-sorted", nights.storage.get_url("sorted/billed"))
+    nights.deliver_file(DAYS[0], "c.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_output_that_is_deleted_with_its_file_does_not_affect_the_next_night(nights):
+    sort_urgent_file(nights, False)
+    nights.delete_output("urgent")
+    nights.storage.delete_file(f"scans/{DAYS[0]}/urgent.dat")
+    nights.deliveries.pop()
     nights.sort_day(DAYS[1])
     nights.check_outputs()
 
@@ -362,17 +415,29 @@ def test_repeat_whose_header_options_read_a_sorted_file_differently_is_refused(n
     assert f"{'a.dat' if options else 'b.dat.gz'} with header_bytes=" in result.stderr
 
 
-def test_pattern_in_a_late_output_of_release_1_2_is_not_inherited(nights):
-    nights.sort_day(DAYS[0])
-    nights.deliver_file(DAYS[0], "b.dat")
-    job = nights.make_job(DAYS[0], "--exclude", "c.dat", "--exclude-sorted",
-                          *nights.list_output_urls()).replace(output=f"sorted/{DAYS[0]}-late-1")
-    run_nightly(nights.cluster, job)
-    path = f"{job.output}/_inputs.json"
+def sort_late_files_as_release_1_2(nights, *options):
+    path = f"{end_exclusion(nights, *options).output}/_inputs.json"
     content = re.sub(rb'"transient_exclude":\s*\[\s*\],', b"", nights.storage.read_file(path))[:-20]
     checksum = xxhash.xxh3_64_hexdigest(content).encode()
     nights.storage.write_file(path, content + checksum + b'"\n}\n')
+
+
+def test_pattern_in_a_late_output_of_release_1_2_is_not_inherited(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    sort_late_files_as_release_1_2(nights, "--exclude", "c.dat")
     nights.deliver_file(DAYS[0], "c.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("options", [(), ("--exclude", "*.log")], ids=["no_pattern", "pattern"])
+def test_late_output_of_release_1_2_ends_only_the_exclusions_of_its_files(nights, options):
+    nights.deliver_file(DAYS[0], "b1.dat")
+    nights.sort_day(DAYS[0], "--exclude", "b*", "replay*", "*.log")
+    sort_late_files_as_release_1_2(nights, *options)
+    nights.deliver_file(DAYS[0], "b2.dat")
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
     nights.sort_day(DAYS[1])
     nights.check_outputs()
 
