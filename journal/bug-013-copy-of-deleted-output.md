@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A skipped copy stays refused after its holder's night was sorted again, if that night kept none of its files unchanged, or if release 1.2 skipped the copy; sort it with `--duplicate-files keep`. Sorting a merged and deleted night's own files a second time releases the copies of its files too, so archive that night's input.
+Known issue: A skipped copy stays refused after its holder's night was sorted again, if that night kept none of its files unchanged, or if release 1.2 skipped the copy; sort it with `--duplicate-files keep`, in the command of "End an exclusion" in the manual. Sorting a merged and deleted night's own files a second time releases the copies of its files too, so archive that night's input.
 
 Found by the model tester "operator" (find 2), on 2b3457f.
 
@@ -55,4 +55,4 @@ Five tests of `test_skipped_copies.py` failed on 1.2, where the copy was sorted 
 
 `test_late_file_of_a_merged_night_does_not_release_its_copies`, `test_copy_of_a_late_file_is_released_only_by_a_new_first_output` and `test_skipped_copy_counts_once_against_the_limit_of_the_input_list` failed after the first fix. The scripts of finds 3 and 7 pass. `tests/known_bugs/test_known_duplicates.py` has the needless refusal. The reused name of the first of those tests, and the renamed source of `test_unchanged_source_proves_that_the_holder_was_sorted_again`, failed with URLs.
 
-`test_nightly_weeks.py` expected the copy to be sorted in the second history, which makes the first one wrong. Its operator now sorts the copy's night again there, as for a deleted night. Its checks of the records are unchanged.
+`test_nightly_weeks.py` expected the copy to be sorted in the second history, which makes the first one wrong. The test then let its operator sort the copy's night again, which the model tester "nightly2" found weaker (find 7, the refusal above). It now requires that refusal, and that `--duplicate-files keep` sorts the copy without a deletion. Its checks of the records are unchanged.

@@ -1,6 +1,8 @@
 # Bug 122: the next night publishes a file that a night had excluded
 
-State: fixed
+State: partly fixed
+
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. A merge of a night lists a file as late that the night left to an `--exclude-sorted` output; do not sort it again. A plain repeat sorts a file that only an earlier repeat excluded, so pass that pattern each time.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -34,12 +36,23 @@ The model tester "operator2" found three more regressions. A late output of 1.2 
 
 `test_nightly_weeks.py` now gives each night its own pattern. It found that tonight's `--exclude` argument hid a preceding night without an output, with status 0. That check now has only the configured patterns (`test_pattern_on_the_command_line_hides_no_missed_night`).
 
+The model tester "nightly2" found, on 9fe86cf:
+
+- Finds 3 and 4: ignoring each late output of 1.2 with a pattern restored an ended exclusion, and trusting one without a pattern ended an active one. Such an output now sets no option, and ends only the patterns that match one of its files. That includes a file which 1.2 published through this bug. Every new list has `transient_exclude`, which tells it from one of 1.2.
+- Find 6: the night's own commands sorted the files of its recorded `--exclude-sorted` output again. The coordinator now follows that record for every late job of the night, also in a list of 1.2.
+- Find 9: a moved `--exclude-sorted` output counted as deleted. The two cannot be told apart, so `--inherit-options` refuses the job if it has anything to sort. The night's own command then names the new URL, or sorts the files.
+- Find 8, open: a day with only excluded files counts as missed. Applying tonight's patterns there hid missed nights, which is worse. The message now names `--allow-empty`.
+- Find 11, open and not attempted: a merge does not know its nights' `--exclude-sorted` outputs.
+- Also open: a plain repeat does not apply the patterns that an earlier repeat recorded.
+
 ## Cost
 
-Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing.
+Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too.
 
 ## Tests
 
 All are in `tests/integration/test_nightly_options.py`. `test_file_that_a_night_excluded_stays_excluded` and `test_patterns_on_the_command_line_apply_to_their_night_alone` failed on 1.2. The original script passes.
 
 These failed with the comparison of dry runs: `test_repeat_that_sorts_a_late_file_does_not_restore_an_ended_exclusion`, `test_exclusion_of_a_failed_repeat_lasts`, `test_exclusion_of_a_repeat_lasts_if_its_file_arrives_afterwards`, `test_new_first_output_overrides_the_patterns_of_a_remaining_late_output`, `test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night`, `test_config_exclusion_that_matches_a_sorted_file_blocks_no_late_file` and `test_malformed_file_that_the_config_excludes_is_not_listed_as_omitted`. So did `test_late_output_of_one_named_file_does_not_set_the_options_of_its_night`, `test_file_that_a_night_left_to_another_output_is_not_sorted_again`, `test_input_list_of_the_config_applies_to_its_night_alone`, `test_pattern_in_a_late_output_of_release_1_2_is_not_inherited` and `test_command_needs_no_home_variable_and_accepts_a_piped_config`. The other tests of exclusions there cover the earlier finds.
+
+For finds 3, 4, 6 and 9 of "nightly2", these failed on their exit status or records: `test_late_output_of_release_1_2_ends_only_the_exclusions_of_its_files`, `test_own_command_does_not_sort_a_file_that_its_night_left_to_another_output` and `test_next_night_does_not_sort_the_file_of_a_moved_output_again`. The four scripts pass. `test_output_that_is_deleted_with_its_file_does_not_affect_the_next_night` has the nearest case without a refusal. `tests/known_bugs/test_known_nightly.py` has the open cases.

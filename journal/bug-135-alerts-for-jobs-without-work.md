@@ -1,6 +1,8 @@
 # Bug 135: alerts stay on for jobs that have no work left
 
-State: fixed
+State: partly fixed
+
+Known issue: A failed or prepared job whose files were all removed, or sorted elsewhere, keeps its alert, unless it failed on its only file; run `rangesort cancel` for it.
 
 Found by the model tester "operations" (find 10), on 2b3457f.
 
@@ -14,7 +16,9 @@ The nightly commands exited with status 0, but `rangesort_job_failed` stayed 1. 
 
 ## Fix
 
-A command without `--prepare` cancels its output's stopped job if all its input is sorted, or if it finds no records and the job has none either. A job whose files have all vanished is kept, because their mount may be absent.
+A command without `--prepare` that finds nothing to sort cancels its output's stopped job, if that has the same input URLs, and has no records or failed on its only file. Any other job is kept: its mount may be absent, or a file lost.
+
+The first fix cancelled any stopped job once the command's input was all sorted. The model tester "nightly2" showed on 9fe86cf that this hid a lost prepared file with exit status 0 (find 1), and that a command with another input cancelled a prepared job (find 2). It also missed a first job whose only file was given up (find 10).
 
 ## Cost
 
@@ -23,3 +27,5 @@ None.
 ## Tests
 
 In `tests/integration/test_nightly_stopped_jobs.py`, `test_no_job_counts_as_failed_once_its_bad_file_is_given_up` and `test_no_job_counts_as_prepared_after_a_night_without_files` found the metric at 1 before the fix. `test_prepared_job_is_kept_while_its_files_are_missing` has the nearest other case.
+
+`test_lost_prepared_file_is_reported_if_the_other_files_are_copies`, `test_refused_command_with_another_input_keeps_the_prepared_job` and `test_failed_first_job_is_cancelled_once_its_only_file_is_given_up` failed with the first fix. `tests/known_bugs/test_known_nightly.py` has the remaining alert.

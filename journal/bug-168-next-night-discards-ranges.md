@@ -1,6 +1,8 @@
 # Bug 168: a failed night loses its ranges once a neighbouring night is published
 
-State: fixed
+State: open
+
+Known issue: A failed night writes all its ranges again if a neighbouring night was published meanwhile; the output is right. Repeat a failed night before the next one starts.
 
 Found by the model tester "core" (find 16), on 2b3457f.
 
@@ -14,12 +16,8 @@ All 200 ranges were written again, although none of the job's files had changed.
 
 ## Fix
 
-A further excluded output counts by its effect: the job keeps its ranges unless that output holds one of its files, or adds a skipped copy or a removed source to the listing. Dropping an output still needs a new listing, since the job may have skipped a file for it.
-
-## Cost
-
-None.
+An attempt kept the job's listing if the further excluded output changed nothing in it. The model tester "nightly2" (find 5, on 9fe86cf) showed that the night then failed at every repeat once its neighbour had sorted a reordered copy of one of its files: only the seal finds such a copy, and the kept job was not sealed again. That is worse than the repeated work, so the attempt was undone.
 
 ## Tests
 
-`test_failed_night_keeps_its_ranges_after_the_next_night_is_published` in `tests/integration/test_nightly_stopped_jobs.py` wrote all ranges again before the fix.
+`test_failed_night_keeps_its_ranges_after_the_next_night_is_published` in `tests/known_bugs/test_known_nightly.py` is an expected failure. `test_failed_night_continues_after_the_next_night_has_sorted_a_reordered_copy` in `tests/integration/test_nightly_stopped_jobs.py` failed with the attempt.

@@ -20,7 +20,7 @@ import random
 
 import pytest
 
-from support.nightly import COMPRESSORS_BY_EXTENSION, Nights, split_records
+from support.nightly import COMPRESSORS_BY_EXTENSION, Nights, run_nightly, split_records
 from support.process import wait_until
 from support.records import KEY, make_records
 
@@ -136,6 +136,7 @@ class Schedule:
         self.first_open_day = 0  # Earlier nights are merged.
         self.today = 0
         self.changed_days = set()  # The manual says to sort these again.
+        self.refused_days = set()  # Have a skipped copy whose holder kept no file.
         self.file_count = 0
         self.counts = collections.Counter()
 
@@ -212,7 +213,8 @@ class Schedule:
         """Returns the nights that need the operator."""
         oracle = self.oracle
         holders, outputs = oracle.find_holders(), self.nights.list_outputs()
-        return sorted(self.changed_days | {day for day, _ in oracle.bad_files} | {
+        bad_days = {day for day, _ in oracle.bad_files}
+        return sorted(self.changed_days | self.refused_days | bad_days | {
             day for day, files in enumerate(oracle.files) for content_id in files.values()
             if content_id in oracle.merged_ids
             or (content_id not in holders and DATES[day] not in outputs)})
@@ -272,18 +274,36 @@ class Schedule:
                 oracle.write_file(day, name, content_id)
         deleted_ids = set()
         if day in self.changed_days:
+            self.refused_days.discard(day)
+        elif day in self.refused_days:
+            self.sort_refused_copies(day)
+        if day in self.changed_days:
             self.changed_days.remove(day)
             self.record_event("sorted_again", DATES[day])
             for name in self.nights.list_outputs():
                 if get_day(name) == day:
                     deleted_ids |= oracle.read_content_ids(f"sorted/{name}")
                     self.nights.delete_output(name)
-        if not (is_repeated and deleted_ids & set(oracle.files[day].values())):
-            # A copy is refused until the night that held it has an output with an earlier file.
-            self.changed_days |= {other for other, files in enumerate(oracle.files)
-                                  if other != day and deleted_ids & set(files.values())}
-        if is_repeated and oracle.files[day] and day >= self.first_open_day:
+        copy_days = {other for other, files in enumerate(oracle.files)
+                     if other != day and deleted_ids & set(files.values())}
+        if not (is_repeated and oracle.files[day]):
+            # A copy is refused while the night that held it has no output.
+            self.changed_days |= copy_days
+        elif day >= self.first_open_day:
+            if not deleted_ids & set(oracle.files[day].values()):
+                self.refused_days |= copy_days
             self.run_command(day)
+
+    def sort_refused_copies(self, day):
+        """Requires the documented refusal, and applies its remedy without deleting an output."""
+        self.refused_days.remove(day)
+        self.record_event("refused_copy", DATES[day])
+        result = self.nights.sort_day(DATES[day], *self.get_options(day), expected_status=4)
+        assert "may already be sorted" in result.stderr
+        options = [option.replace("skip", "keep") for option in map(str, self.nights.options)]
+        job = self.nights.make_job(DATES[day]).replace(options=(*options, *self.get_options(day)))
+        run_nightly(self.cluster, job, expected_status=(0, 4))
+        assert set(self.oracle.files[day].values()) <= set(self.oracle.find_holders())
 
     def complete_all_nights(self):
         """Repairs every night. Each command must then succeed."""

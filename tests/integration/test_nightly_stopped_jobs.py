@@ -1,5 +1,10 @@
 """What a nightly command does with its night's failed or prepared job."""
 
+import json
+
+import numpy as np
+import pytest
+
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.nightly import Nights
@@ -38,23 +43,57 @@ def test_no_job_counts_as_prepared_after_a_night_without_files(cluster):
     assert prepared_count == 0
 
 
-def test_failed_night_keeps_its_ranges_after_the_next_night_is_published(cluster):
+def test_failed_first_job_is_cancelled_once_its_only_file_is_given_up(cluster, storage):
+    cluster.start(1)
     nights = Nights(cluster)
+    nights.deliver_file(DAY, "bad.dat.gz")
+    bad_path = f"scans/{DAY}/bad.dat.gz"
+    storage.write_file(bad_path, storage.read_file(bad_path)[:-200])
+    nights.sort_day(DAY, expected_status=1)
+    storage.delete_file(bad_path)
+    nights.sort_day(DAY, expected_status=2)
+    assert [job["state"] for job in cluster.run_client("status")["jobs"]] == ["cancelled"]
+
+
+def test_failed_night_continues_after_the_next_night_has_sorted_a_reordered_copy(cluster):
+    nights = Nights(cluster, "--duplicate-files", "skip")
     records = nights.deliver_file(DAY, "a.dat")
-    job = nights.make_job(DAY, "--ranges", RANGE_COUNT).replace(records=records)
-    gated = run_to_full_output(cluster, job)
+    nights.deliver_file(DAY, "b.dat")
+    run_to_full_output(cluster, nights.make_job(DAY, "--ranges", RANGE_COUNT).replace(
+        records=np.vstack(nights.deliveries)))
     cluster.workers[0].restart()
     cluster.wait_for_workers()
-    nights.deliver_file(DAY, "late.dat")
-    nights.deliver_file(NEXT_DAY, "a.dat")
+    nights.storage.write_file(f"scans/{NEXT_DAY}/copy.dat", records[::-1].tobytes())
     nights.sort_day(NEXT_DAY, expected_status=4)
-    assert nights.list_outputs() == [NEXT_DAY]
-    attempt_count = cluster.get_status(gated.job_id)["reduces"]["attempts"]
     nights.sort_day(DAY, "--ranges", RANGE_COUNT)
     nights.check_outputs()
-    status = cluster.get_status(gated.job_id)
-    assert status["state"] == "succeeded"
-    assert status["reduces"]["attempts"] - attempt_count < RANGE_COUNT
+
+
+def test_lost_prepared_file_is_reported_if_the_other_files_are_copies(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file(DAY, "a.dat")
+    nights.sort_day(DAY)
+    nights.copy_file(f"{DAY}/a.dat", f"{NEXT_DAY}/a.dat")
+    nights.deliver_file(NEXT_DAY, "b.dat")
+    nights.sort_day(NEXT_DAY, "--prepare")
+    storage.delete_file(f"scans/{NEXT_DAY}/b.dat")
+    assert f"{NEXT_DAY}/b.dat" in nights.sort_day(NEXT_DAY, expected_status=4).stderr
+
+
+@pytest.mark.parametrize("file_count", [0, 1])
+def test_refused_command_with_another_input_keeps_the_prepared_job(cluster, storage, file_count):
+    cluster.start(1)
+    nights = Nights(cluster)
+    for day in (DAY, NEXT_DAY)[:1 + file_count]:
+        nights.deliver_file(day, "a.dat")
+    nights.sort_day(DAY)
+    job_id = json.loads(nights.sort_day(NEXT_DAY, "--prepare").stdout)["job_id"]
+    job = nights.make_job(DAY, "--exclude-sorted", storage.get_url(f"sorted/{DAY}")).replace(
+        output=f"sorted/{NEXT_DAY}", records=nights.deliveries[0])
+    reply = cluster.run_client("submit", *job.get_options(), expected_status=2)
+    assert reply["error"]["reason"] == "all_sorted"
+    assert cluster.get_status(job_id)["state"] == "prepared"
 
 
 def test_prepared_job_is_kept_while_its_files_are_missing(cluster, storage):

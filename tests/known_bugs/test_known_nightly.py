@@ -1,8 +1,12 @@
 """Open bugs of the nightly script."""
 
+from support.checker import read_manifest
+from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
 from support.nightly import Nights
+
+DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
 
 
 @mark_known_bug(129)
@@ -28,3 +32,81 @@ def test_command_that_the_client_refuses_raises_an_alert(cluster):
     assert "--stabel" in nights.sort_day("2027-03-01", "--stabel", expected_status=2).stderr
     with expect_bug():
         assert api.get_metrics()["rangesort_refused_outputs"] == 1
+
+
+@mark_known_bug(168)
+def test_failed_night_keeps_its_ranges_after_the_next_night_is_published(cluster):
+    nights = Nights(cluster)
+    records = nights.deliver_file(DAY, "a.dat")
+    job = nights.make_job(DAY, "--ranges", RANGE_COUNT).replace(records=records)
+    gated = run_to_full_output(cluster, job)
+    cluster.workers[0].restart()
+    cluster.wait_for_workers()
+    nights.deliver_file(DAY, "late.dat")
+    nights.deliver_file(NEXT_DAY, "a.dat")
+    nights.sort_day(NEXT_DAY, expected_status=4)
+    assert nights.list_outputs() == [NEXT_DAY]
+    attempt_count = cluster.get_status(gated.job_id)["reduces"]["attempts"]
+    nights.sort_day(DAY, "--ranges", RANGE_COUNT)
+    nights.check_outputs()
+    status = cluster.get_status(gated.job_id)
+    assert status["state"] == "succeeded"
+    with expect_bug():
+        assert status["reduces"]["attempts"] - attempt_count < RANGE_COUNT
+
+
+@mark_known_bug(122)
+def test_day_with_only_a_file_that_every_command_excludes_is_not_missed(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster, "--exclude", "*.md5")
+    storage.write_file(f"scans/{DAY}/list.md5", b"text\n")
+    nights.deliver_file(NEXT_DAY, "a.dat")
+    nights.sort_day(DAY, expected_status=2)
+    result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
+    nights.sort_day(DAY, "--allow-empty")
+    nights.sort_day(NEXT_DAY)
+    with expect_bug():
+        assert result.returncode == 0
+
+
+@mark_known_bug(122)
+def test_merge_does_not_report_a_file_that_a_night_left_to_another_output(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster)
+    records = nights.deliver_file(DAY, "a.dat")
+    cluster.run_job(nights.make_job(f"{DAY}/urgent.dat").replace(
+        output="urgent", records=nights.deliver_file(DAY, "urgent.dat")))
+    nights.sort_day(DAY, "--exclude-sorted", storage.get_url("urgent"))
+    job = nights.make_job(DAY).replace(inputs=(f"sorted/{DAY}",), output="month", records=records)
+    cluster.run_client("submit", *job.get_options())
+    with expect_bug():
+        assert not read_manifest(job).get("late_files")
+
+
+@mark_known_bug(135)
+def test_failed_job_is_cancelled_once_its_two_bad_files_are_given_up(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster)
+    for name in ("a.dat.gz", "b.dat.gz"):
+        nights.deliver_file(DAY, name)
+        storage.write_file(f"scans/{DAY}/{name}", storage.read_file(f"scans/{DAY}/{name}")[:-200])
+    nights.sort_day(DAY, expected_status=1)
+    storage.delete_directory(f"scans/{DAY}")
+    nights.sort_day(DAY, expected_status=2)
+    [job] = cluster.run_client("status")["jobs"]
+    with expect_bug():
+        assert job["state"] == "cancelled"
+
+
+@mark_known_bug(122)
+def test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat(cluster):
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file(DAY, "a.dat")
+    nights.sort_day(DAY)
+    nights.deliver_file(DAY, "replay.dat")
+    nights.deliveries.pop()
+    nights.sort_day(DAY, "--exclude", "replay.dat")
+    nights.sort_day(DAY, expected_status=(0, 2))
+    with expect_bug():
+        nights.check_outputs()

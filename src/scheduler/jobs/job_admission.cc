@@ -64,35 +64,25 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   return difference.missing_indexes.empty() && difference.refused_indexes.empty();
 }
 
-// A job's provenance describes a listing with its options, so other options need a new one. A
-// further excluded output does not if it has no effect. has_same_selection checks the job's own
-// files.
-bool can_keep_listing(const proto::JobRecord& job, const Submission& submission) {
-  const auto serialize_options = [](proto::InputOptions options) {
-    options.clear_max_bad_file_count();
-    options.clear_excluded_output_urls();
-    return options.SerializeAsString();
-  };
-  const auto count_effects = [](const proto::Provenance& provenance) {
-    return std::pair(std::ranges::count(provenance.skipped_files(), proto::SkippedFile::SORTED,
-                                        &proto::SkippedFile::reason),
-                     provenance.removed_sources_size());
-  };
-  const proto::InputOptions& old_options = job.request().input_options();
-  const proto::InputOptions& options = submission.request.input_options();
-  return serialize_options(options) == serialize_options(old_options) &&
-         includes_values(options.excluded_output_urls(), old_options.excluded_output_urls()) &&
-         (options.excluded_output_urls_size() == old_options.excluded_output_urls_size() ||
-          count_effects(submission.provenance) == count_effects(job.provenance()));
+// A job's provenance describes a listing with these options, so other options need a new one.
+std::string serialize_selection(const proto::JobRequest& request) {
+  proto::InputOptions options = request.input_options();
+  options.clear_max_bad_file_count();
+  return options.SerializeAsString();
 }
 
-// Whether the submission shows that nothing is left for the stopped `job`. An input that has lost
-// all its files may be an absent mount, so that job keeps its runs.
+// Whether the submission shows that nothing is left for the stopped `job`. A job with a good file
+// is kept: its mount may be absent, or the file lost, which the job must report.
 bool has_no_work(const proto::JobRecord& job, const Submission& submission) {
   const std::string reason = get_attached_reason(submission.inputs.status());
+  const bool has_only_bad_file = job.state() == proto::FAILED &&
+                                 proto::has_code(job.error(), proto::ErrorCode::kInputMalformed) &&
+                                 proto::PinnedInputs(job).get_count() == 1;
   return proto::is_stopped(job.state()) && !job.commit_decided() && !submission.request.prepare() &&
-         (reason == kReasonAllSorted ||
-          (job.input_bytes() == 0 && (reason == kReasonNoFiles || reason == kReasonNoRecords)));
+         std::ranges::equal(job.request().input_urls(), submission.request.input_urls()) &&
+         (job.input_bytes() == 0 || has_only_bad_file) &&
+         job.provenance().removed_sources().empty() &&
+         (reason == kReasonAllSorted || reason == kReasonNoFiles || reason == kReasonNoRecords);
 }
 
 // Jobs with equal values can use each other's runs.
@@ -363,12 +353,12 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
   const bool takes_new_files = job.accepted_files().empty() && submission.inputs.ok() &&
                                !proto::find_late_urls(job, *files).empty();
-  const bool keeps_files = !job.ranges().empty() && !takes_new_files &&
-                           can_keep_files(job, difference) && can_keep_listing(job, submission) &&
-                           is_same_job(job, submission) &&
-                           compare_record_count(job, request).empty() &&
-                           job.provenance().bad_files().size() <=
-                               static_cast<int64_t>(request.input_options().max_bad_file_count());
+  const bool keeps_files =
+      !job.ranges().empty() && !takes_new_files && can_keep_files(job, difference) &&
+      serialize_selection(request) == serialize_selection(job.request()) &&
+      is_same_job(job, submission) && compare_record_count(job, request).empty() &&
+      job.provenance().bad_files().size() <=
+          static_cast<int64_t>(request.input_options().max_bad_file_count());
   if (keeps_files) {
     add_ranges_notice(job, submission);
     request.set_range_count(job.request().range_count());
