@@ -111,7 +111,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [12](bug-012-backup-hides-correction.md) | A corrected file passes as late if its old content still exists | fixed |
 | [13](bug-013-copy-of-deleted-output.md) | After month end, a copy that a night had skipped is sorted again | partly fixed |
 | [14](bug-014-resorted-night-drops-skipped-copy.md) | Sorting a night again drops a file that the next night had skipped | fixed |
-| [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | fixed |
+| [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | partly fixed |
 | [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
 | [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | fixed |
 | [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | fixed |
@@ -189,14 +189,14 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | fixed |
 | [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | fixed |
 | [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | partly fixed |
-| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | open |
-| [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | open |
+| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | partly fixed |
+| [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | partly fixed |
 | [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | open |
 | [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
 | [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | open |
 | [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | open |
 | [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | open |
-| [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | open |
+| [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | partly fixed |
 | [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | fixed |
 | [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | fixed |
 | [103](bug-103-named-link-loses-extension.md) | A named link to a compressed file is refused | fixed |
@@ -232,7 +232,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [133](bug-133-removed-file-warns-permanently.md) | Removing a duplicate or moving a misfiled file leaves a correct night at status 4 | open |
 | [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | open |
 | [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | fixed |
-| [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | open |
+| [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | fixed |
 | [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
 | [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | fixed |
@@ -261,7 +261,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | fixed |
 | [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
 | [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
-| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | open |
+| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | fixed |
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | fixed |
@@ -274,6 +274,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
 | [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
 | [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | fixed |
+| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
 | [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
