@@ -23,6 +23,8 @@ The optional listing for late outputs and the query of a bucket's versioning do 
 
 The model tester "input3" (find 3) got a warning of a late output that did not exist, behind a gateway that answers listings and absent keys with a bare 404. A guessed name now counts only if its manifest is served. Such a read still waits 30 s. Only the tester's script covers this.
 
+Its finds 7 to 9: behind that gateway every Python read failed; Python did not repeat a truncated listing; and a gateway's page with status 200 in place of a range counted as damage. Python now repeats both. The program reports such a page as an outage, which a job retries and `read` does not. The three tests in `test_s3_clients.py` failed before.
+
 ## Cost
 
 No further request to Amazon S3 or MinIO. Without request ids, one GET for each HEAD of an absent key. Without `Content-Length`, one HEAD for each document. A web server that is mistaken for the endpoint is retried for 30 s, and a gateway must pass on the store's 404.

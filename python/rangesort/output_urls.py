@@ -9,7 +9,8 @@ import warnings
 from collections.abc import Sequence
 
 from rangesort.manifest import MANIFEST_NAME, OutputWarning
-from rangesort.storage import Directory, S3Directory, UnsupportedRequestError, open_directory
+from rangesort.storage import (Directory, Gateway404Error, S3Directory, UnsupportedRequestError,
+                               open_directory)
 
 LATE_OUTPUT_NAME = re.compile(r"(.*)-late-[0-9]*", re.DOTALL)
 POSIX_STAGING_NAME = re.compile(r"\.(.+)\.rangesort-[0-9A-Fa-f]{8,}", re.DOTALL)
@@ -96,6 +97,10 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
             except PermissionError:
                 # S3 denies the request for an absent key to a client that may not list it.
                 is_finished = is_listed
+            except Gateway404Error:
+                if is_listed:
+                    raise
+                is_finished = False
             if is_finished:
                 messages.append(f"output={_join_url(parent, match[1])} lacks the records of its "
                                 f"late output={url}: read both together")

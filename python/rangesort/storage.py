@@ -124,6 +124,9 @@ class S3Directory:
             except (BotoCoreError, HTTPError) as error:
                 reply["Body"].close()
                 raise TransientError(f"{message}: {error}") from error
+            if "ETag" not in reply and "ContentRange" not in reply:
+                raise TransientError(f"url={self.url}/{path}: the reply has no ETag, as from a "
+                                     "gateway")
             # The range is shorter than requested if the object is.
             bounds = re.match(r"bytes (\d+)-(\d+)/", reply.get("ContentRange", ""))
             expected_bytes = int(bounds[2]) - int(bounds[1]) + 1 if bounds else size_bytes
@@ -158,7 +161,7 @@ class S3Directory:
                         Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
             except ResponseParserError as error:  # It quotes the body.
                 is_html = "<html" in str(error).lower()
-                raise (UnsupportedRequestError if is_html else OSError)(message) from None
+                raise (UnsupportedRequestError if is_html else TransientError)(message) from None
             except Gateway404Error as error:
                 if is_optional:
                     raise UnsupportedRequestError(message) from error

@@ -205,3 +205,30 @@ def test_shard_may_be_given_as_numpy_integers(output_url):
     output = rangesort.SortedOutput(output_url)
     assert (list(output.read_records(shard=(np.uint64(2), np.uint64(3))))
             == list(output.read_records(shard=(2, 3))))
+
+
+def test_python_reads_through_a_gateway_that_serves_only_objects(output_url, proxy, monkeypatch):
+    monkeypatch.setattr("rangesort.storage.RETRY_PERIOD_SECONDS", 0)
+    rule = proxy.add_rule(r"list-type=|-late-", itertools.repeat(send_gateway_404))
+    assert read_with_python(output_url) == RECORD_COUNT
+    assert rule.match_count > 1
+
+
+def test_python_repeats_a_listing_that_ends_early(output_url, proxy):
+    rule = proxy.add_rule("list-type=", [lambda request: request.send_reply(
+        Reply(200, b"<ListBucketResult><IsTrunc"))])
+    assert read_with_python(output_url) == RECORD_COUNT
+    assert rule.match_count == 1
+
+
+def test_page_of_a_gateway_in_place_of_a_range_is_no_damage(cluster, output_url, proxy):
+    def add_page():
+        return proxy.add_rule(r"^GET \S*/part-\S*\.dat\s",
+                              [lambda request: request.send_reply(Reply(200, b"<html></html>"))])
+
+    rule = add_page()
+    assert read_with_python(output_url) == RECORD_COUNT
+    assert rule.match_count == 1
+    add_page()
+    result = cluster.run_command("read", output_url, expected_status=None)
+    assert result.returncode != 0 and "as from a gateway" in result.stderr
