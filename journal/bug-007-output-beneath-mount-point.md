@@ -71,6 +71,8 @@ Likewise, a line of another owner whose mount point has files is either this hos
 
 If the state survives elsewhere, as on S3, it could hold a second copy of the lines. That was not built: an operator could then forget a mount only by editing both.
 
+The model tester "repairs3" found two needless refusals that remain (finds 2 and 3, on 67698eb), both regressions against 1.2. A mount that was present at an earlier start, and has since been removed or replaced by an empty one, refuses jobs until its line is deleted. And two clusters with one home directory and the same `--state` path on different volumes share one file, so the second waits; `RANGESORT_KNOWN_MOUNTS_FILE` separates them. In both, the coordinator sees what it would see of an absent mount.
+
 ## Cost
 
 One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and two reads of the file for each new mount point, one synced write at a start with new mounts or a new owner, whose lines are never pruned, and one read every 2 s. One `stat` for each step of a commit. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.

@@ -18,6 +18,8 @@ The client knows both paths, for a glob's matches too. It looks for late outputs
 
 The model tester "warnings2" showed two remaining cases, both also in 1.2. A late output beside the link was missed if it was published while the job was queued (find 2). A link to a link, or `LINK/.`, hid the paths in between (find 3). The request now has every link through which an output was named (`JobRequest.links`), and each listing searches beside all paths, also before the seal. Both readers follow the whole chain. `verify --input` also excludes the late outputs that the job has covered.
 
+The model tester "repairs3" (find 1) showed that the coordinator then refused a link in a directory that only the client may list. It now skips a denied listing beside any path but the named one, since the client has searched there. `test_link_may_be_in_a_directory_that_only_the_client_can_list` failed before.
+
 ## Cost
 
 One listing for each further path of a linked output, in the client and in each listing of the input. One `realpath` and one `readlink` for each POSIX output, and one `readlink` for each input URL. The request and the state have the optional field `links`.

@@ -41,7 +41,8 @@ uint32_t hash_source_version(const proto::SourceFile& source) {
 }
 
 Result<std::vector<ListedOutput>> read_adjacent_late_outputs(const std::string& output_url,
-                                                             const proto::JobRequest& request) {
+                                                             const proto::JobRequest& request,
+                                                             bool allows_denied_listing) {
   const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
   const std::string parent_url = storage::get_parent_url(output_url);
   std::vector<ListedOutput> outputs;
@@ -52,7 +53,10 @@ Result<std::vector<ListedOutput>> read_adjacent_late_outputs(const std::string& 
       parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
                    /*is_shallow=*/true});
   if (absl::IsPermissionDenied(entries.status())) {
-    if (request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) return outputs;
+    if (allows_denied_listing ||
+        request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) {
+      return outputs;
+    }
     return make_error(StatusCode::kInvalidArgument,
                       "--exclude-sorted must list {}*, unless --duplicate-files is keep: {}",
                       storage::join_url(parent_url, prefix), get_message(entries.status()));
@@ -91,7 +95,10 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
   std::vector<ListedOutput> outputs;
   absl::flat_hash_set<std::string> target_urls;
   for (const std::string& path : list_output_paths(output_url, request)) {
-    RS_ASSIGN_OR_RETURN(auto adjacent_outputs, read_adjacent_late_outputs(path, request));
+    // The client has listed the other paths, which may be in its private directory.
+    RS_ASSIGN_OR_RETURN(
+        auto adjacent_outputs,
+        read_adjacent_late_outputs(path, request, /*allows_denied_listing=*/path != output_url));
     for (ListedOutput& output : adjacent_outputs) {
       RS_ASSIGN_OR_RETURN(std::string target_url, storage::normalize_url(output.url));
       if (!target_urls.insert(target_url).second) continue;

@@ -331,8 +331,8 @@ Status PosixStorage::delete_staging(const std::string& staging_url,
   RS_ASSIGN_OR_RETURN(const bool is_deleted, delete_tree(staging_url, is_retained));
   if (!is_deleted) return {};
   // A power loss would bring the directory back. A job cannot have used an unreadable parent.
-  Status status = sync_directory(get_parent_url(staging_url));
-  return absl::IsPermissionDenied(status) ? Status() : ignore_not_found(std::move(status));
+  const Status status = sync_directory(get_parent_url(staging_url));
+  return absl::IsPermissionDenied(status) ? Status() : ignore_not_found(status);
 }
 
 }  // namespace rangesort::storage

@@ -1,5 +1,7 @@
 """A night's late outputs are found beside a symbolic link to it, and beside the link's target."""
 
+import os
+
 import pytest
 
 from support.checker import read_manifest
@@ -100,3 +102,18 @@ def test_merge_reports_a_second_late_output_despite_a_fault(tree, fault):
         (directory / "night-late-3").symlink_to("absent")
     job = tree.sort(["sorted/night", "sorted/night-late-1"], "month", ["in/a.dat", "in/1.dat"])
     assert read_manifest(job)["late_files"] == list(map(tree.get_url, expected_paths))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the client must have more rights than the cluster")
+def test_link_may_be_in_a_directory_that_only_the_client_can_list(cluster, storage):
+    cluster.start_coordinator(prefix=("setpriv", "--bounding-set=-dac_override,-dac_read_search"))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], "sorted/night", ["in/a.dat"])
+    home_path = storage.root / "home"
+    home_path.mkdir(mode=0o300)
+    (home_path / "night").symlink_to("../sorted/night")
+    tree.write_files("in/b.dat")
+    tree.sort(["in"], "sorted/night-late-1", ["in/b.dat"],
+              ["--exclude-sorted", home_path / "night"])
