@@ -267,6 +267,12 @@ Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
   if (std::ranges::any_of(files, &proto::InputFile::is_size_estimated)) {
     submission.notices.emplace_back(
         "the sizes of compressed files are estimated; only the job counts their records");
+  } else if (request.input_options().duplicate_files() == proto::DUPLICATES_SKIP &&
+             files.size() > 1 && request.has_expected_record_count() &&
+             record_count > request.expected_record_count()) {
+    submission.notices.push_back(fmt::format(
+        "record_count={} exceeds --expect-records={}; only the job finds the copies that it skips",
+        record_count, request.expected_record_count()));
   } else if (const auto message =
                  proto::check_measured_count(request, submission.provenance, record_count)) {
     return absl::InvalidArgumentError(*message);

@@ -68,6 +68,7 @@ def test_expect_records_counts_without_a_skipped_raw_copy(tree):
     tree.write_records("input/copy.dat", tree.records["input/b.dat"])
     job = tree.create_job(["input"], paths=["input/a.dat", "input/b.dat"],
                           options=("--duplicate-files", "skip", "--expect-records", 100))
+    tree.cluster.run_client("submit", *job.get_options(), "--dry-run")
     tree.submit(job, expected_status=0)
     check_output(job)
 
