@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The output can mix two versions of a file that is overwritten by `O_DIRECT`, through `mmap` on tmpfs or overlayfs, or on the server of a mount, if the writer stalls until the seal, if the file's times are over a minute older than the job, or if `--prepare` read it during the write. Write the new version as `NAME.part` and rename it, with a new modification time.
+Known issue: The output can mix two versions of a file that is overwritten by `O_DIRECT`, through `mmap` on tmpfs or overlayfs, or on the server of a mount, if the writer stalls until the seal, or if the file's times are over a minute older than the job or preparation that read it. Write the new version as `NAME.part` and rename it, with a new modification time.
 
 Known from the journal (K2), and reproduced by a model on 2b3457f.
 
@@ -20,18 +20,26 @@ Each read first writes back the dirty pages of its interval (`sync_file_range`).
 
 That does not cover tmpfs, which has no writeback, a mount's server, or by reading, overlayfs. A direct overwrite holds only a shared lock of the inode, so `SEEK_DATA` does not wait for it. After the last map, a job therefore reads each POSIX file again whose change time is at most 60 s before the job's start, and maps it again if the digests differ (`JobExecution::try_finish_second_read`). Two equal reads show a content that the file really had. The 60 s cover one system call, and the writeback interval of a mapping.
 
+The model tester "commit2" found three faults in that read:
+
+- It skipped a file that `--prepare` had read during the write, if the job came over 60 s later. The log now has the time at which each split's map stage began, and the 60 s count from it too.
+- It mapped all files between the first and the last changed one again. It now names each file.
+- Read errors on three workers of one host counted as a change. A comparison, and a verification of a range, now first try other hosts.
+
 The rest is open:
 
 - A write that stalls through both reads leaves a file with the same bytes and attributes as a finished one, which must be sorted. Only a local read lease could tell them apart, and it has the defects listed for [bug 23](bug-023-preallocated-upload.md).
 - A cache of the mount may answer the second read.
-- A writer that keeps a file's old times would need a second read of all input, and of all that `--prepare` has read, which would defeat the preparation. This was not built, and neither was a second read within a preparation.
+- A writer that keeps a file's old times would need a second read of all input, which would defeat the preparation. This was not built.
 
 ## Cost
 
 One more system call for each read of a POSIX file. Input that is not yet on disk, usually that of the last 30 s, is read only as fast as its disk writes.
 
-POSIX input of the last minute is read and hashed twice, between the maps and the rebalancing. That is all input of a job that directly follows `generate`. S3 is not affected. The protocol has a new flag.
+POSIX input of the last minute is read and hashed twice, between the maps and the rebalancing. That is all input of a job that directly follows `generate`. S3 is not affected. A job also reads the files again that were under a minute old at their preparation. The protocol has a new flag, and each logged split an optional field of 7 bytes.
 
 ## Tests
 
 `test_rewrite_through_dirty_mapped_pages_gives_the_new_version` got mixed records on 1.2. The original `mmap` script can no longer set up its trigger, a rewrite that keeps the change time; without that condition it gets exactly the new version. The tmpfs and sshfs tests of `tests/faults/test_second_read.py` got mixed records before the second read. Both forms of the `O_DIRECT` script stall their write, and still fail. `tests/known_bugs/test_known_unfinished_writes.py` has expected failures for that, and for an old file on sshfs.
+
+`test_files_between_two_changed_files_are_not_mapped_again` and `test_read_errors_of_one_host_are_no_change` found needless reruns before the later fixes. `FileThatWasRecentAtItsPreparationIsReadASecondTime` covers the preparation.

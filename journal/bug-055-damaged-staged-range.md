@@ -1,6 +1,8 @@
 # Bug 55: a range that is damaged in storage before the commit is published
 
-State: fixed
+State: partly fixed
+
+Known issue: The commit reads the output back on the workers, so a job whose last worker is drained during its last range waits with `no worker is available`, and an absent output disk during that read can make it rewrite an intact range. No record is lost. Start a worker, and drain the last one only after the job has ended.
 
 Known from the journal (K11), and reproduced by the model tester "known", on 2b3457f.
 
@@ -16,7 +18,7 @@ A reducer checks the records that it writes. The commit compared only the size a
 
 Once every range is accepted, workers read each one and its staged checksums (`RangeVerification`, `execute_verify_task`). The listings of the commit follow, so they are as recent as before. A range is revoked if its task fails three times; one worker's errors, or one corrupt reply, discard nothing. A denied read fails the job and keeps its ranges.
 
-MinIO answers the GET of a corrupt object with `SlowDownRead` or a truncated body, as in an outage. After the 30 s of retries, that counts as damage only if a GET of the job's marker and a HEAD of the range succeed.
+MinIO answers the GET of a corrupt object with `SlowDownRead` or a truncated body, as in an outage. After the 30 s of retries, that counts as damage only if a GET of the job's marker and a HEAD of the range succeed. A throttled GET (`SlowDown`, 429) never counts; it did at first, and discarded intact ranges (model tester "commit2").
 
 A read by the reducer itself was rejected: it would miss damage in the hours until the last range. Results are not logged, so a new leader and a resumed job read again. Only the successor of a decided commit does not, so that it needs no worker.
 
@@ -28,8 +30,12 @@ One more read of the stored output, with its decompression and hashing: a HEAD a
 
 An undecided commit now needs a worker. On MinIO, a corrupt range is revoked after 90 s. The protocol has a new task.
 
-Four simulator scenarios exceeded their time limits by this read. The limits are unchanged, but no longer count the time in which a worker verifies, which must be under half of the job.
+Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too.
+
+That tester found two more costs, which remain. A draining worker takes no task, so it does not read its last range back (`tests/known_bugs/test_known_drained_verifier.py`). Once, a disk that was absent from its file server for 10 s made an intact range count as damaged; that has no test.
 
 ## Tests
 
 `tests/faults/test_damaged_ranges.py`: `test_range_that_is_damaged_before_the_commit_is_not_published` (the first range) and `test_file_with_other_content_is_rewritten` found the damaged file in the output of 1.2. The other tests there, and `RangeVerificationTest`, show that faults during the read discard no range.
+
+`test_throttled_reads_are_an_outage_and_no_damage` found the failure counted as damage before its fix.

@@ -127,6 +127,7 @@ void apply_mapped_split(const MappedSplit& split, JobRecord& job) {
   *unpacked.mutable_contents() = split.contents();
   stored.set_split_id(split.split_id());
   stored.set_version_hash(split.version_hash());
+  stored.set_stage_start_unix_ms(split.stage_start_unix_ms());
   *stored.mutable_runs() = split.runs();
   stored.set_packed_contents(unpacked.SerializeAsString());
 }

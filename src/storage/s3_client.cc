@@ -14,6 +14,7 @@
 #include "storage/credential_sources.h"
 #include "storage/retry_status.h"
 #include "storage/storage_errors.h"
+#include "storage/throttling.h"
 #include "storage/url.h"
 
 namespace rangesort::storage {
@@ -41,7 +42,6 @@ bool is_throttling(unsigned http_status, std::string_view error_code) {
 StatusCode classify_reply(const S3Response& response) {
   const unsigned http_status = response.http.status_code;
   const std::string error_code = response.get_field("Code");
-  if (is_throttling(http_status, error_code)) return StatusCode::kUnavailable;
   // MinIO reports a volume that fills during a write as an internal error.
   const std::string message = absl::AsciiStrToLower(response.get_field("Message"));
   if (error_code == "InternalError" && (absl::StrContains(message, "no space left on device") ||
@@ -233,6 +233,8 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   const std::string error_code = response.get_field("Code");
   if (is_throttling(response.http.status_code, error_code)) {
     pacer_.record_throttling(start_time, std::chrono::steady_clock::now());
+    return mark_throttled(
+        make_request_error(StatusCode::kUnavailable, describe_reply(response, settings_.region)));
   }
   StatusCode code = classify_reply(response);
   if (code == StatusCode::kPermissionDenied &&

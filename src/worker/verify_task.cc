@@ -5,6 +5,7 @@
 #include "output/checksum_staging.h"
 #include "storage/extents.h"
 #include "storage/object_storage.h"
+#include "storage/throttling.h"
 #include "storage/url.h"
 #include "tools/scan_task.h"
 #include "worker/failure_cause.h"
@@ -67,6 +68,7 @@ bool is_damage(storage::Storage& storage, const std::string& url, const Status& 
   if (!absl::IsUnavailable(error)) {
     return !absl::IsPermissionDenied(error) && !absl::IsResourceExhausted(error);
   }
+  if (storage::is_throttled(error)) return false;
   const std::string marker_url =
       storage::join_url(storage::get_parent_url(url), storage::kUnfinishedMarkerName);
   return storage.read_file(marker_url, 0).ok() && storage.get_file_info(url).ok();

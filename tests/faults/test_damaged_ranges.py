@@ -7,7 +7,7 @@ import pytest
 
 from support.gated_job import GatedJob
 from support.records import create_job, make_records
-from support.s3_proxy import Reply, insert_s3_proxy
+from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
 RANGE_COUNT = 4
 
@@ -79,6 +79,19 @@ def test_corruption_of_one_read_discards_no_range(cluster, minio_server):
     gated.check_repeated_work(gated.run_to_success())
     [event] = gated.list_events("task_failed")
     assert "expected checksum=" in event["message"]
+
+
+@on_s3
+def test_throttled_reads_are_an_outage_and_no_damage(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    gated, key = run_to_last_range(cluster)
+    rule = proxy.add_rule(rf"^GET \S*/{key}\n",
+                          itertools.repeat(make_error_action(503, "SlowDown")))
+    gated.gate.open()
+    assert "SlowDown" in gated.wait_for_events("task_failed")[0]["message"]
+    assert "storage is unavailable" in (cluster.get_status(gated.job_id)["blocked_reason"] or "")
+    rule.actions = iter(())
+    gated.check_repeated_work(gated.run_to_success())
 
 
 def test_worker_that_cannot_read_the_ranges_discards_none(cluster):

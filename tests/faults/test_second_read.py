@@ -1,5 +1,6 @@
 """Recently changed input is read twice, because some writers leave its version unchanged."""
 
+import mmap
 import os
 import tempfile
 from pathlib import Path
@@ -9,8 +10,11 @@ import pytest
 from support.checker import check_output
 from support.fuse_mounts import mount_storage
 from support.gated_job import GatedJob
+from support.hosts import make_host_name_prefix
+from support.namespace import Namespace
 from support.open_writers import rewrite_between_maps, store_through_mapping
 from support.process import wait_until
+from support.records import Job, make_records
 
 
 @pytest.fixture
@@ -56,3 +60,46 @@ def test_successor_repeats_an_unfinished_second_read(cluster):
     cluster.sync_state_log()
     cluster.coordinators[0].restart()
     gated.check_repeated_work(gated.run_to_success())
+
+
+def test_files_between_two_changed_files_are_not_mapped_again(cluster, path):
+    directory = Path(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    records = make_records(4 * 80_000)
+    contents = [records[index * 80_000:(index + 1) * 80_000].tobytes() for index in range(4)]
+    mappings = {}
+    for index, content in enumerate(contents):
+        file_path = path.with_name(f"{index}.dat")
+        file_path.symlink_to(directory / file_path.name)
+        with open(file_path, "w+b") as file:
+            file.write(content)
+            file.flush()
+            if index in (0, 3):
+                mappings[index] = cluster.enter_context(mmap.mmap(file.fileno(), 0))
+                mappings[index][:] = make_records(80_000, seed=10 + index).tobytes()
+    job = Job(cluster.storage, records, ("input",))
+    cluster.start(1, memory="16MiB")
+    cluster.run_client("submit", "--prepare", *job.get_options())
+    for index, mapping in mappings.items():
+        mapping[:] = contents[index]
+    maps = cluster.run_job(job)["maps"]
+    check_output(job, is_cleaned_up=False)
+    assert 0 < maps["reruns"] < maps["total"]
+
+
+def test_read_errors_of_one_host_are_no_change(cluster):
+    gated = GatedJob(cluster, "second_read.start", 1)
+    gated.add_workers(1)
+    gated.submit()
+    wait_until(lambda: cluster.count_faults("second_read.start") > 0, "the second read starts")
+    prefix = make_host_name_prefix(cluster.enter_context(Namespace("mount")), "other-host")
+    for _ in range(4):
+        cluster.start_worker(prefix=prefix, faults="second_read.start=eio@2+")
+
+    def has_task_failed_on_whole_host():
+        task_names = [event["message"].split(" worker_id=")[0]
+                      for event in gated.list_events("task_failed")]
+        return any(task_names.count(name) >= 4 for name in task_names)
+
+    wait_until(lambda: has_task_failed_on_whole_host()
+               or cluster.get_status(gated.job_id)["maps"]["reruns"] > 0, "the reads are retried")
+    assert gated.run_to_success()["maps"]["reruns"] == 0

@@ -18,9 +18,13 @@ struct Scenario {
   // About 1.3 times what recovery takes today, which is far less than a cascade or a needless
   // timeout would add.
   int64_t max_seconds;
+  // Of the time in which a worker verifies a range. About 1.3 times what it takes today.
+  int64_t max_verification_seconds;
   // Without it, at most 1% of the maps may rerun.
   std::optional<uint64_t> max_map_rerun_count;
   uint32_t range_count = 0;  // 0: the planner chooses.
+  // By how much the whole job, with its verification, may exceed max_seconds.
+  int64_t excess_seconds = 0;
 };
 
 std::span<const Scenario> get_scenarios();

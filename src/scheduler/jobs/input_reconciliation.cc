@@ -195,12 +195,12 @@ void omit_files(Context& context, const proto::JobRecord& job,
   reconcile_input(context, job, std::move(files), std::move(provenance), job.input_change_count());
 }
 
-void reread_files(Context& context, const proto::JobRecord& job, uint32_t first_file_index,
-                  uint32_t file_count) {
+void reread_files(Context& context, const proto::JobRecord& job,
+                  const std::set<uint32_t>& file_indexes) {
   std::vector<proto::Split> splits(job.splits().begin(), job.splits().end());
   for (proto::Split& split : splits) {
-    if (split.first_file_index() < first_file_index + file_count &&
-        first_file_index < split.first_file_index() + split.file_count()) {
+    const auto index = file_indexes.lower_bound(split.first_file_index());
+    if (index != file_indexes.end() && *index < split.first_file_index() + split.file_count()) {
       split.set_reread_count(split.reread_count() + 1);
     }
   }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -59,8 +60,8 @@ void omit_files(Context& context, const proto::JobRecord& job,
                 const std::function<bool(const proto::InputFile&, proto::Provenance&)>& omit_file);
 
 // Has maps read these files again, although their versions are the same.
-void reread_files(Context& context, const proto::JobRecord& job, uint32_t first_file_index,
-                  uint32_t file_count);
+void reread_files(Context& context, const proto::JobRecord& job,
+                  const std::set<uint32_t>& file_indexes);
 
 // Returns a missing file that has vanished before the job read all of it, and that `listed_files`
 // does not have under another name.

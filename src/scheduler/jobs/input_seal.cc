@@ -274,7 +274,7 @@ void InputSeal::handle_corrupt_range(uint32_t file_index, const proto::InputFile
                   file.url(), file.digest().checksum(), file.checksum()),
       file.sorted_output_url().empty() ? file.url() : file.sorted_output_url());
   // The damage may have occurred in transit.
-  reread_files(job_.context, job_.job, file_index, 1);
+  reread_files(job_.context, job_.job, {file_index});
 }
 
 bool InputSeal::check_duplicates(const Result<std::vector<std::string>>& duplicate_urls) {

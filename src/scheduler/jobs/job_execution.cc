@@ -110,8 +110,7 @@ void JobExecution::advance_sealing() {
             proto::ErrorCode::kInputChanged,
             fmt::format("input changed: two reads of path={} differ at the same version", url),
             url))) {
-      reread_files(job_.context, job, first_index,
-                   *changed_file_indexes_->rbegin() - first_index + 1);
+      reread_files(job_.context, job, *changed_file_indexes_);
     }
     return;
   }

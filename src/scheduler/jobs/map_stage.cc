@@ -286,7 +286,11 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
   }
   // No listing shows such a change, and the file's other splits may hold either content.
   if (job_.try_change_input(proto::convert_to_job_error(failure, worker.get_id()))) {
-    reread_files(job_.context, job_.job, split.first_file_index(), split.file_count());
+    std::set<uint32_t> file_indexes;
+    for (uint32_t offset = 0; offset < split.file_count(); ++offset) {
+      file_indexes.insert(split.first_file_index() + offset);
+    }
+    reread_files(job_.context, job_.job, file_indexes);
   }
 }
 

@@ -249,6 +249,37 @@ TEST_F(RangeVerificationTest, ResumedJobReadsItsDecidedFilesAgain) {
   EXPECT_EQ(tasks.size(), 2);
 }
 
+TEST_F(OutputCommitTest, FileThatWasRecentAtItsPreparationIsReadASecondTime) {
+  constexpr int64_t kStartUnixSeconds = 1'800'000'000;
+  proto::JobRecord& job = get_job();
+  proto::set_pinned_inputs(job, {create_file(0, "listed"),
+                                 create_file(1, fmt::format("1.0:1:{}.5", kStartUnixSeconds))});
+  job.set_submit_unix_ms(1000 * kStartUnixSeconds);
+  job.set_phase(proto::MAP);
+  job.clear_seal_hash();
+  job.clear_ranges();
+  job.clear_accepted_files();
+  job.mutable_mapped_splits()->erase(2);
+  job.mutable_request()->set_prepare(true);
+  run_to_check();
+  const proto::Task map = take_task(proto::MAP_TASK);
+  proto::TaskResult result;
+  *result.mutable_split() = create_result(2, kRecordedDigest);
+  result.mutable_split()->set_version_hash(map.map().version_hash());
+  *result.add_stored_runs() = create_stored_run(result.split());
+  finish_task(map, result);
+
+  const Duration stopped_duration = std::chrono::hours(1);
+  pause_coordinator(stopped_duration);
+  ASSERT_EQ(get_job().state(), proto::PREPARED);
+  get_job().set_state(proto::RUNNING);
+  get_job().set_stopped_ms(stopped_duration.count());
+  get_job().mutable_request()->set_prepare(false);
+  run_to_check();
+  ASSERT_EQ(tasks.size(), 1);
+  EXPECT_EQ(take_task(proto::DIGEST_TASK).map().split_id(), 2);
+}
+
 class VersionComparisonTest : public OutputCommitTest {
  protected:
   void start_comparison(const proto::InputFile& modified_file) {

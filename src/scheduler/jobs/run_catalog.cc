@@ -42,7 +42,7 @@ void delete_dropped_runs(Context& context, WorkerTable& workers, WorkerIndex hol
 }
 
 RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
-    : job_(job), runs_(runs), inputs_(job.job) {
+    : job_(job), runs_(runs), inputs_(job.job), start_time_(job.context.get_now()) {
   for (const proto::Split& split : job.job.splits()) {
     const partition::Extents extents = partition::get_split_extents(inputs_, split);
     Entry& entry =
@@ -126,6 +126,7 @@ bool RunCatalog::try_add_result(const proto::MappedSplit& result) {
   if (!is_of_pinned_versions) return true;
   proto::LogRecord record;
   *record.mutable_mapped_split() = result;
+  record.mutable_mapped_split()->set_stage_start_unix_ms(convert_to_unix_ms(start_time_));
   for (proto::RunSummary& run : *record.mutable_mapped_split()->mutable_runs()) {
     const auto stored = entry.stored_bytes_by_run.find(run.name());
     if (stored != entry.stored_bytes_by_run.end()) run.set_stored_bytes(stored->second);

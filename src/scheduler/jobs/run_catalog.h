@@ -56,6 +56,7 @@ class RunCatalog {
   ExecutionContext& job_;
   RunTable& runs_;
   const proto::PinnedInputs inputs_;
+  const Instant start_time_;
   std::vector<Entry> entries_;
   std::map<uint64_t, uint32_t> indexes_by_split_id_;
   std::map<RunName, uint32_t> indexes_by_run_;

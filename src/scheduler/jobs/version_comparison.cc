@@ -48,36 +48,41 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_comparisons(
       changed_indexes_.insert(index);
     }
   }
-  return select_extents(inputs, [this](uint32_t file_index, proto::InputFile& file) {
-    const auto version = versions_.find(file_index);
-    if (version != versions_.end()) file.set_version(version->second);
-    return version != versions_.end();
-  });
+  return select_extents(inputs,
+                        [this](const proto::Split&, uint32_t file_index, proto::InputFile& file) {
+                          const auto version = versions_.find(file_index);
+                          if (version != versions_.end()) file.set_version(version->second);
+                          return version != versions_.end();
+                        });
 }
 
-// Selects the files whose last change may have continued while the job read them. A range of an
-// earlier output has a checksum instead.
+// Selects the files whose last change may have continued while the job or one of its
+// preparations read them. A range of an earlier output has a checksum instead.
 std::vector<VersionComparison::Comparison> VersionComparison::plan_second_read() const {
   const proto::JobRecord& job = job_.job;
-  const Instant min_time =
-      convert_to_instant(job.submit_unix_ms() + job.stopped_ms()) - kPolicy.max_write_duration;
-  return select_extents(proto::PinnedInputs(job), [&](uint32_t, const proto::InputFile& file) {
+  const auto is_recent = [&](const proto::Split& split, uint32_t, const proto::InputFile& file) {
+    int64_t start_unix_ms = job.submit_unix_ms() + job.stopped_ms();
+    const auto mapped = job.mapped_splits().find(split.id());
+    if (mapped != job.mapped_splits().end() && mapped->second.stage_start_unix_ms() > 0) {
+      start_unix_ms = std::min(start_unix_ms, mapped->second.stage_start_unix_ms());
+    }
     const int64_t seconds = get_change_unix_seconds(file.version());
-    return seconds > 0 && convert_to_instant(1000 * seconds) >= min_time &&
-           file.sorted_output_url().empty();
-  });
+    return seconds > 0 && file.sorted_output_url().empty() &&
+           convert_to_instant(1000 * seconds) >=
+               convert_to_instant(start_unix_ms) - kPolicy.max_write_duration;
+  };
+  return select_extents(proto::PinnedInputs(job), is_recent);
 }
 
 std::vector<VersionComparison::Comparison> VersionComparison::select_extents(
-    const proto::PinnedInputs& inputs,
-    const std::function<bool(uint32_t, proto::InputFile&)>& select_file) const {
+    const proto::PinnedInputs& inputs, const FileSelector& select_file) const {
   std::vector<Comparison> comparisons;
   for (const proto::Split& split : job_.job.splits()) {
     std::vector<uint32_t> file_indexes;
     partition::Extents extents = partition::get_split_extents(inputs, split, &file_indexes);
     Comparison comparison{&split};
     for (int index = 0; index < extents.size(); ++index) {
-      if (!select_file(file_indexes[index], *extents[index].mutable_file())) continue;
+      if (!select_file(split, file_indexes[index], *extents[index].mutable_file())) continue;
       *comparison.extents.Add() = std::move(extents[index]);
       comparison.file_indexes.push_back(file_indexes[index]);
       comparison.extent_indexes.push_back(index);

@@ -40,12 +40,14 @@ class VersionComparison final : public Stage {
     std::vector<int> extent_indexes;  // In the split.
   };
 
+  // Returns whether to compare a file's extent in a split, and may set the file's version.
+  using FileSelector =
+      std::function<bool(const proto::Split&, uint32_t file_index, proto::InputFile&)>;
+
   std::vector<Comparison> plan_comparisons(const std::vector<proto::InputFile>& modified_files);
   std::vector<Comparison> plan_second_read() const;
-  // `select_file` returns whether to compare a file, and may set its version.
-  std::vector<Comparison> select_extents(
-      const proto::PinnedInputs& inputs,
-      const std::function<bool(uint32_t file_index, proto::InputFile&)>& select_file) const;
+  std::vector<Comparison> select_extents(const proto::PinnedInputs& inputs,
+                                         const FileSelector& select_file) const;
   void require_tasks();
   TaskSet::Policy create_policy();
   uint64_t get_size_bytes(uint32_t index) const;
