@@ -151,7 +151,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [52](bug-052-misaligned-lines-with-nul.md) | Misaligned lines with a NUL byte are sorted | partly fixed |
 | [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | partly fixed |
 | [54](bug-054-partial-outage-omits-files.md) | `--max-bad-files` omits intact files during a partial outage | fixed |
-| [55](bug-055-damaged-staged-range.md) | A range that is damaged in storage before the commit is published | fixed |
+| [55](bug-055-damaged-staged-range.md) | A range that is damaged in storage before the commit is published | partly fixed |
 | [56](bug-056-unreadable-input-list.md) | A job succeeds with an input list that its readers refuse | fixed |
 | [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | partly fixed |
 | [58](bug-058-missing-trailing-frames.md) | A compressed file that lacks whole trailing members or frames is accepted | partly fixed |
@@ -218,7 +218,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
 | [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | open |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
-| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | fixed |
+| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | partly fixed |
 | [123](bug-123-keep-applies-to-other-nights.md) | `--duplicate-files keep` for one night sorts another night's grown file again | fixed |
 | [124](bug-124-late-output-outlives-first.md) | A repeat sorts files twice if only a night's first output was deleted | fixed |
 | [125](bug-125-late-output-inside-first.md) | An output URL that ends with `//` puts the late output inside the first one | fixed |
@@ -231,7 +231,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [132](bug-132-empty-file-refuses-repeat.md) | An empty file makes a night's repeat exit 2 once the next night exists | fixed |
 | [133](bug-133-removed-file-warns-permanently.md) | Removing a duplicate or moving a misfiled file leaves a correct night at status 4 | open |
 | [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | open |
-| [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | fixed |
+| [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | partly fixed |
 | [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | fixed |
 | [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
@@ -264,7 +264,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | fixed |
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
-| [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | fixed |
+| [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | fixed |
 | [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | partly fixed |
 | [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
@@ -278,3 +278,4 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
 | [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
+| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | open |

@@ -20,7 +20,9 @@ class MergedOutputsTest : public DatasetTest {
                         0);
     write_file(name + "/_inputs.json",
                serialize_input_list({.files = {file}, .provenance = proto::Provenance()}));
-    Manifest& manifest = outputs_.emplace_back(get_url(name), make_manifest({records})).manifest;
+    Manifest& manifest =
+        outputs_.emplace_back(OutputReader::Output{get_url(name), make_manifest({records})})
+            .manifest;
     manifest.job_id = name;
     manifest.block_record_count = 1;
     return manifest;
