@@ -26,6 +26,8 @@ The model tester "commit2" found three faults in that read:
 - It mapped all files between the first and the last changed one again. It now names each file.
 - Read errors on three workers of one host counted as a change. A comparison, and a verification of a range, now first try other hosts.
 
+The second read also delayed the seal's listing by its retries of renamed files, while lost maps of these files kept failing (`test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files`, in about one run of four). The listing now starts at the first failed read.
+
 The rest is open:
 
 - A write that stalls through both reads leaves a file with the same bytes and attributes as a finished one, which must be sorted. Only a local read lease could tell them apart, and it has the defects listed for [bug 23](bug-023-preallocated-upload.md).

@@ -97,9 +97,14 @@ bool JobExecution::try_finish_second_read() {
 // The ranges are sought while the input is listed, since that listing rarely changes anything.
 void JobExecution::advance_sealing() {
   const proto::JobRecord& job = job_.job;
-  if (!maps_->has_read_all_splits() || !try_finish_second_read()) return;
+  if (!maps_->has_read_all_splits()) return;
+  const bool has_read_twice = try_finish_second_read();
+  // After a failed read, the listing may show a renamed or deleted file, which no retry can read.
+  if (!has_read_twice && !second_read_->has_failure() && maps_->get_input_failures().empty())
+    return;
   if (!seal_) seal_.emplace(job_, *maps_);
   seal_->advance();
+  if (!has_read_twice) return;
   if (is_interrupted() || job.request().prepare() || !maps_->get_input_failures().empty()) return;
   if (changed_file_indexes_ && !changed_file_indexes_->empty()) {
     // The listing comes first, because it explains a file that has vanished or has a new version.

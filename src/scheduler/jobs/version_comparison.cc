@@ -140,6 +140,7 @@ void VersionComparison::handle_success(const Attempt& attempt, const proto::Task
 
 bool VersionComparison::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                                        bool is_final) {
+  has_failure_ |= failure.cause() != proto::TaskFailure::ABORTED;
   if (!is_final) return false;
   // A lack of memory says nothing about the file, and the manifest would call it changed for ever.
   if (failure.cause() == proto::TaskFailure::ARENA_TOO_SMALL) {

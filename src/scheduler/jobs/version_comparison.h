@@ -27,6 +27,7 @@ class VersionComparison final : public Stage {
                       bool is_final) override;
 
   bool is_finished() const { return tasks_.get_required_count() == 0; }
+  bool has_failure() const { return has_failure_; }  // Of any attempt, even one that is retried.
   // These two require is_finished().
   const std::set<uint32_t>& get_changed_indexes() const { return changed_indexes_; }
   void fill_results(proto::LateFiles& late_files, proto::CommitDecision& decision) const;
@@ -54,6 +55,7 @@ class VersionComparison final : public Stage {
 
   ExecutionContext& job_;
   const bool is_second_read_ = false;
+  bool has_failure_ = false;
   std::map<uint32_t, std::string> versions_;  // By file index.
   std::set<uint32_t> changed_indexes_;
   const std::vector<Comparison> comparisons_;
