@@ -279,3 +279,4 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
 | [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
 | [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | open |
+| [183](bug-183-interrupted-call-is-permanent.md) | An interrupted system call counts as a permanent error | fixed |

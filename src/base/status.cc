@@ -28,6 +28,7 @@ StatusCode get_status_code(int error_number) {
     case EDQUOT:
     case EFBIG:
       return StatusCode::kResourceExhausted;
+    case EINTR:  // FUSE and CIFS return it after a pause of the process.
     case EMFILE:
     case ENFILE:
     case ENOMEM:
