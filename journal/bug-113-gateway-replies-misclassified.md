@@ -21,7 +21,9 @@ Both readers apply two rules within their retry loops.
 
 The optional listing for late outputs and the query of a bucket's versioning do not retry such a 404, since a gateway may lack those requests. Confirming every 404 to a HEAD was rejected: it doubles the requests for absent keys.
 
-The model tester "input3" (find 3) got a warning of a late output that did not exist, behind a gateway that answers listings and absent keys with a bare 404. A guessed name now counts only if its manifest is served. Such a read still waits 30 s. Only the tester's script covers this.
+The model tester "input3" (find 3) got a warning of a late output that did not exist, behind a gateway that answers listings and absent keys with a bare 404. For a guessed name, such a 404 now counts as absence. Such a read still waits 30 s. Only the tester's script covers this.
+
+At first any error counted as absence. The model tester "repairs3" (find 4) showed that with a denied listing, a 503 of over 30 s then made a merge lack a late output silently. The bare 404 now has a status payload, and only it, the store's 404 and a 403 count. `test_error_for_a_guessed_late_output_does_not_count_as_absence` failed before; it uses status 400, and only the tester's script covers the 503. With a refused listing, a gateway that has lost its backend for 30 s still looks like an absent late output.
 
 Its finds 7 to 9: behind that gateway every Python read failed; Python did not repeat a truncated listing; and a gateway's page with status 200 in place of a range counted as damage. Python now repeats both. The program reports such a page as an outage, which a job retries and `read` does not. The three tests in `test_s3_clients.py` failed before.
 

@@ -1,6 +1,8 @@
 # Bug 173: --exclude-sorted misses the late outputs of a night that is a symbolic link
 
-State: fixed
+State: partly fixed
+
+Known issue: If `--input` or `--exclude-sorted` names an output through a symbolic link, and the link is on a mount that the coordinator's host has lost, `submit` exits with status 3 and `is no longer mounted`. Mount it again, or name the link's target and any late outputs beside the link.
 
 Found by the model tester "clients2" (finds 1 and 5), on e733443. Release 1.2 has it too.
 
@@ -19,6 +21,8 @@ The client knows both paths, for a glob's matches too. It looks for late outputs
 The model tester "warnings2" showed two remaining cases, both also in 1.2. A late output beside the link was missed if it was published while the job was queued (find 2). A link to a link, or `LINK/.`, hid the paths in between (find 3). The request now has every link through which an output was named (`JobRequest.links`), and each listing searches beside all paths, also before the seal. Both readers follow the whole chain. `verify --input` also excludes the late outputs that the job has covered.
 
 The model tester "repairs3" (find 1) showed that the coordinator then refused a link in a directory that only the client may list. It now skips a denied listing beside any path but the named one, since the client has searched there. `test_link_may_be_in_a_directory_that_only_the_client_can_list` failed before.
+
+Its find 6, a regression against 1.2, stays open: the coordinator refuses the job if the link is on a mount that its own host has lost. Skipping that path was rejected, because a merge would then silently lack a late output beside the link. `test_link_may_be_on_a_mount_that_the_coordinator_has_lost` in `tests/known_bugs/test_known_late_files.py` is its expected failure.
 
 ## Cost
 

@@ -48,35 +48,30 @@ Result<std::vector<std::string>> find_repeated_files(std::span<const proto::Inpu
 
 Status mark_late_copies(const proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
                         std::span<proto::LateFile> late_files) {
-  const bool may_skip = job.request().input_options().duplicate_files() == proto::DUPLICATES_SKIP;
+  if (job.request().input_options().duplicate_files() != proto::DUPLICATES_SKIP) return {};
   const uint32_t record_size = job.request().record_size();
   absl::flat_hash_map<std::string_view, proto::LateFile*> late_files_by_url;
   for (proto::LateFile& file : late_files) late_files_by_url[file.url()] = &file;
   std::vector<proto::InputFile> files;
-  std::ranges::copy_if(listed_files, std::back_inserter(files), [&](const auto& file) {
-    return late_files_by_url.contains(file.url()) &&
-           (may_skip || file.size_bytes() == 0 || proto::is_compressed(file));
-  });
+  std::ranges::copy_if(listed_files, std::back_inserter(files),
+                       [&](const auto& file) { return late_files_by_url.contains(file.url()); });
   if (files.empty()) return {};
   output::OutputSources sources;
-  if (may_skip) {
-    const auto& inherited_sources = job.provenance().inherited_sources();
-    sources.files = {inherited_sources.begin(), inherited_sources.end()};
-    const proto::PinnedInputs inputs(job);
-    for (const proto::InputFile& file : inputs.get_files()) {
-      if (file.has_digest()) sources.files.push_back(proto::make_source_file(file));
-    }
+  const auto& inherited_sources = job.provenance().inherited_sources();
+  sources.files = {inherited_sources.begin(), inherited_sources.end()};
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (file.has_digest()) sources.files.push_back(proto::make_source_file(file));
   }
   RS_ASSIGN_OR_RETURN(
       const std::vector<FileMatch> matches,
       match_files(proto::PinnedInputs(files), {&sources, 1}, record_size, ReadDepth::kCopies, {}));
   std::vector<proto::InputFile> new_files;
   for (size_t index = 0; index < files.size(); ++index) {
-    const bool is_copy =
-        matches[index].is_empty || matches[index].relation == sort::Relation::kEqual;
+    if (matches[index].is_empty) continue;  // It may be an upload that has just begun.
+    const bool is_copy = matches[index].relation == sort::Relation::kEqual;
     late_files_by_url.at(files[index].url())->set_is_copy(is_copy);
-    if (may_skip && !is_copy && files[index].sorted_output_url().empty())
-      new_files.push_back(files[index]);
+    if (!is_copy && files[index].sorted_output_url().empty()) new_files.push_back(files[index]);
   }
   RS_ASSIGN_OR_RETURN(const auto repeated_urls, find_repeated_files(new_files, record_size));
   for (const std::string& url : repeated_urls) late_files_by_url.at(url)->set_is_copy(true);

@@ -8,9 +8,8 @@
 
 namespace rangesort::input {
 
-// Sets is_copy for those of `late_files` that no late output will hold: the empty ones and, if
-// `job` skips duplicates, those that equal one of its sources or an earlier late file in
-// `listed_files`.
+// If `job` skips duplicates, sets is_copy for those of `late_files` that have records, and equal
+// one of its sources or an earlier late file in `listed_files`.
 Status mark_late_copies(const proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
                         std::span<proto::LateFile> late_files);
 

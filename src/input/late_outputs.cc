@@ -6,6 +6,7 @@
 #include "input/directory_reader.h"
 #include "output/manifest.h"
 #include "storage/extents.h"
+#include "storage/gateway_404.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -60,9 +61,9 @@ Result<std::vector<std::string>> list_late_output_urls(const std::string& parent
   std::vector<std::string> urls;
   for (std::string& url : candidates) {
     const Status status = storage::pin_file(storage::join_url(url, output::kManifestName)).status();
-    // A store that refuses listings may answer for an absent key with any error.
-    if (absl::IsNotFound(status) ||
-        (!status.ok() && !entries.ok() && (is_s3_url(url) || absl::IsPermissionDenied(status))))
+    // Where listings are refused, an absent key gets a 403 from S3, or a gateway's own 404.
+    if (absl::IsNotFound(status) || (!entries.ok() && (absl::IsPermissionDenied(status) ||
+                                                       storage::is_gateway_404_error(status))))
       continue;
     urls.push_back(std::move(url));
   }

@@ -12,6 +12,7 @@
 #include "base/sleep.h"
 #include "base/units.h"
 #include "storage/credential_sources.h"
+#include "storage/gateway_404.h"
 #include "storage/retry_status.h"
 #include "storage/storage_errors.h"
 #include "storage/throttling.h"
@@ -264,6 +265,10 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   std::string cause = describe_reply(response, settings_.region);
   if (error_code == "AccessDenied" && request.http.method == "GET" && !request.addresses_bucket) {
     cause += " (an absent key gets this answer too, unless s3:ListBucket covers it)";
+  }
+  // A HEAD that is to be retried gets here only if a GET has found the key.
+  if (request.http.method == "GET" && is_gateway_404(response)) {
+    return mark_gateway_404(make_request_error(code, cause));
   }
   return make_request_error(code, cause);
 }

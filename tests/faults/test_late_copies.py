@@ -36,7 +36,7 @@ def test_only_a_copy_that_would_be_skipped_gives_no_warning(cluster, policy, has
 
 
 @pytest.mark.parametrize("policy", ["skip", "refuse"])
-def test_empty_and_repeated_late_files_give_no_warning_after_the_late_job(cluster, policy):
+def test_repeated_late_file_gives_no_warning_after_the_late_job(cluster, policy):
     gate = cluster.create_gate()
     coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
     cluster.start(1)
@@ -47,8 +47,6 @@ def test_empty_and_repeated_late_files_give_no_warning_after_the_late_job(cluste
     cluster.submit_job(job)
     coordinator.wait_for_fault("coordinator.late_files", "block")
     tree.write_files("in/b.dat", "in/c.dat")
-    for name in ("idle.dat", "idle2.dat.gz"):
-        tree.write_records(f"in/{name}", tree.records["in/b.dat"][:0])
     if policy == "skip":
         tree.write_records("in/repeat.dat.gz", tree.records["in/b.dat"])
     gate.open()
@@ -62,4 +60,27 @@ def test_empty_and_repeated_late_files_give_no_warning_after_the_late_job(cluste
     assert list_warnings(cluster, tree.get_url("night"))
     tree.sort(["in"], "night-late-1", ["in/b.dat", "in/c.dat"],
               [*options, "--exclude-sorted", tree.get_url("night")])
+    assert list_warnings(cluster, tree.get_url("night"), tree.get_url("night-late-1")) == []
+
+
+@pytest.mark.parametrize("policy", ["skip", "refuse"])
+def test_upload_that_is_empty_at_the_commit_gives_a_warning(cluster, policy):
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    job = tree.create_job(["in"], "night", options=["--duplicate-files", policy])
+    cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.late_files", "block")
+    paths = ["in/b.dat", "in/c.dat", "in/d.dat.gz"]
+    for path in paths:
+        tree.write_records(path, tree.records["in/a.dat"][:0])
+    gate.open()
+    tree.submit(job, expected_status=0)
+    tree.write_files(*paths)
+    assert [file["is_copy"] for file in read_manifest(job)["late_file_details"]] == [False] * 3
+    [warning] = list_warnings(cluster, tree.get_url("night"))
+    assert tree.get_url("in/b.dat") in warning
+    tree.sort(["in"], "night-late-1", paths, ["--exclude-sorted", tree.get_url("night")])
     assert list_warnings(cluster, tree.get_url("night"), tree.get_url("night-late-1")) == []
