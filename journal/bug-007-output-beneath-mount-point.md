@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, a home that was absent throughout the earlier run, or another path to the same `--state`), or with a new host name or `--listen` while that directory is not empty; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it.
+Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, a home that was absent throughout the earlier run, or another path to the same `--state`), or with a new host name or `--listen` while that directory is not empty; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it. Conversely, if coordinators share a home directory, a mount that only one host has refuses an input glob on the others; give each its own `RANGESORT_KNOWN_MOUNTS_FILE`.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -72,6 +72,8 @@ Likewise, a line of another owner whose mount point has files is either this hos
 If the state survives elsewhere, as on S3, it could hold a second copy of the lines. That was not built: an operator could then forget a mount only by editing both.
 
 The model tester "repairs3" found two needless refusals that remain (finds 2 and 3, on 67698eb), both regressions against 1.2. A mount that was present at an earlier start, and has since been removed or replaced by an empty one, refuses jobs until its line is deleted. And two clusters with one home directory and the same `--state` path on different volumes share one file, so the second waits; `RANGESORT_KNOWN_MOUNTS_FILE` separates them. In both, the coordinator sees what it would see of an absent mount.
+
+Its find 8, also a regression against 1.2, stays open: with a shared home directory, a mount that only the standby's host has refuses an input glob of the leader that could match it. Ignoring the lines of other owners was rejected, because after a change of host name or `--listen`, a glob would silently lack the files of an absent mount. `test_unused_mount_of_another_host_does_not_refuse_a_glob` is its expected failure.
 
 ## Cost
 

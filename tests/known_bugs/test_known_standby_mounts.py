@@ -1,0 +1,30 @@
+"""An open bug of coordinators that share one file of known mounts."""
+
+from support.inputs import InputTree
+from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
+from support.process import wait_until
+
+
+@mark_known_bug(7)
+def test_unused_mount_of_another_host_does_not_refuse_a_glob(cluster, storage):
+    tree = InputTree(cluster)
+    tree.write_files("mnt/depot/night/a.dat")
+    mount_point = storage.root / "mnt/scratch"
+    cluster.reserve_standby_address()
+    with Namespace("mount") as other_host:
+        other_host.mount_tmpfs(mount_point, 1_000_000)
+        other_coordinator = cluster.start_coordinator(prefix=other_host.prefix)
+        wait_until(lambda: any(f"{mount_point}\t" in path.read_text()
+                               for path in (cluster.directory / ".local").rglob("mounts-*")),
+                   "the mount is saved")
+        other_coordinator.kill()
+    mount_point.rmdir()
+    cluster.start_coordinator()
+    cluster.start(1)
+    job = tree.create_job(["mnt/*/night"], "result")
+    result = cluster.run_command("submit", *cluster.get_coordinator_option(), *job.get_options(),
+                                 "--connect-timeout", "3s", expected_status=None)
+    assert result.returncode == 0 or f"{mount_point} is no longer mounted" in result.stderr
+    with expect_bug():
+        assert result.returncode == 0
