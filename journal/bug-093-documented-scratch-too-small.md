@@ -1,8 +1,8 @@
 # Bug 93: scratch of the documented size is not enough
 
-State: partly fixed
+State: open
 
-Known issue: Scratch of 1.02 times the input can still end in `scratch_exhausted` if each worker has under 50 MB of input, or if the scratch is shared with another job's runs or shrinks after the plan. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
+Known issue: With uneven files or small, uneven disks, scratch of 1.02 times the input can end in `scratch_exhausted`. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
 
 Found by the model tester "datapath" (find 2), on 2b3457f.
 
@@ -16,14 +16,15 @@ A run cannot be divided among workers, and `choose_split_sizes` (`src/partition/
 
 ## Fix
 
-Each worker can be left with less free scratch than one run. If the spare scratch, beyond 1.015 times the input, is less than one run for each worker, the plan takes runs of that share. They are not smaller than 256 KiB, or than a 256th of a worker's input. If the memory cannot merge that many, the plan keeps the larger runs.
+One attempt failed and was undone. If the spare scratch, beyond 1.015 times the input, was less than one run for each worker, the plan took runs of that share. The original script passed, but the model tester "scratch3" found two faults in 6f75ccf:
+
+- A regression (find 5). Each pair of a map and a range takes 48 bytes of index, which the attempt ignored. With 8 equal workers, 200 MB, `--ranges 1000` and scratch of 1.04 times the input, 320 maps replaced 48. Their indexes took 15 MB instead of 2.3 MB, and the job ended in `scratch_exhausted`, where 1.2 succeeds.
+- The bug remained after `--prepare` (find 3), since a kept plan got no limit on its runs.
 
 Planning again after a shortage was not attempted: it would have to divide splits that are partly stored.
 
-## Cost
-
-Jobs whose scratch is between 1.015 and about 1.27 times their input have more runs, and so smaller slices, also if their records compress well.
-
 ## Tests
 
-`test_scratch_of_the_documented_size_suffices_on_uneven_disks` in `tests/faults/test_remaining_workers.py` ended with `scratch_exhausted` before. The original script, with uneven files and disks at 1.03 times the input, passes. `test_scratch_of_the_documented_size_suffices_for_a_small_input` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
+Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_scratch_of_the_documented_size_suffices_on_uneven_disks`. It covers uneven disks, not uneven files.
+
+`test_scratch_of_the_documented_size_suffices_for_many_ranges` in `tests/faults/test_remaining_workers.py` ended with `scratch_exhausted` under the attempt.

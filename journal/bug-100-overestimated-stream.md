@@ -16,9 +16,11 @@ A zstd stream of 91 MB that started with 1.1 MB of blank records was estimated a
 
 ## Fix
 
-While a sample of 1 MiB, or the one before it, compresses more than 64-fold, `measure_ratio` takes another, up to 16. The last one stands for the rest of the file.
+While a sample of 1 MiB, or the one before it, compresses more than 64-fold, `measure_ratio` takes another, up to 16. The last one stands for the rest of the file. The result is at most the ratio of the first sample, which 1.2 used.
 
-Rejected: a limit on the ratio, which would underestimate files that are repetitive throughout. Not attempted: a plan that does not enforce its limits on an estimate.
+That limit repairs a regression that the model tester "scratch3" found in 6f75ccf (find 4). A stream had a first ratio just above 64, then 20 MB of blank records, then 90 MB of random ones. The 16th sample gave 2.9 TB (1.2: 8.6 GB), and no plan was possible.
+
+Rejected: a constant limit on the ratio, which would underestimate files that are repetitive throughout. Not attempted: a plan that does not enforce its limits on an estimate.
 
 ## Cost
 
@@ -27,3 +29,5 @@ The coordinator decodes up to 16 MiB instead of 1 MiB of each sampled file with 
 ## Tests
 
 `test_size_of_a_stream_that_starts_with_blank_records` in `tests/integration/test_size_estimates.py` had estimates of 167 and 18,500 times the size before. The original script passes. `test_stream_that_starts_with_20_mb_of_blank_records_is_planned` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
+
+`test_blank_records_after_the_first_sample_do_not_raise_the_estimate` in `tests/integration/test_size_estimates.py` had an estimate of 33 GB for 22 MB in 6f75ccf.

@@ -14,7 +14,9 @@ The second worker came back with the drained worker's id. All its maps reran, an
 
 ## Fix
 
-A starting worker takes the free subdirectory with the newest run, and the lowest free one only if none has runs. Workers that restart together may exchange subdirectories, which loses no run.
+A starting worker takes the lowest free subdirectory that has runs, or else the lowest free one. Workers of one cluster that restart together may exchange subdirectories, which loses no run. Those of different clusters keep their runs if they start in their original order, as in 1.2.
+
+The first fix, b16156e, took the subdirectory with the newest run. The model tester "scratch3" found that two clusters on one `--scratch` then exchanged subdirectories after a restart in the original order (find 1): both jobs reran every map, and the old runs outlived them.
 
 ## Cost
 
@@ -23,3 +25,5 @@ A worker lists all subdirectories at its start.
 ## Tests
 
 `test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_scratch` in `tests/faults/test_run_lifetime.py` had reruns before. The original script passes.
+
+`test_workers_that_restart_in_their_original_order_keep_their_subdirectories` in the same file had exchanged worker ids with the first fix.

@@ -1,6 +1,8 @@
 # Bug 165: a lost worker's runs stay on a shared scratch disk
 
-State: fixed
+State: partly fixed
+
+Known issue: On a shared `--scratch`, a lost worker's runs can outlive their job by 72 hours or more if the other workers joined after the job was prepared or had failed, and it never ran again. Restart one of those workers to delete them.
 
 Found by the model tester "core" (find 13), on 2b3457f.
 
@@ -16,6 +18,8 @@ A job's deletion covers only each worker's own subdirectory. `ScratchSpace::dele
 
 When a job is released, each worker also deletes that job's runs, and any temporary files, from the unlocked subdirectories of its `--scratch`. A starting worker reports the sets in those subdirectories, so this also happens after an absence. Other sets stay, since another cluster may share the disk.
 
+The model tester "scratch3" found a remaining case in b16156e (find 2): a second worker joins after `--prepare`, the holder dies, and the job is cancelled. A worker lists unlocked subdirectories only at its start, and `JobRegistry::send_released_run_sets` addresses only workers that may hold the set. Not attempted: sending each release to every worker.
+
 ## Cost
 
 A new field in `RunDeletion`. Each release lists the scratch directories, and each unlocked subdirectory.
@@ -23,3 +27,5 @@ A new field in `RunDeletion`. Each release lists the scratch directories, and ea
 ## Tests
 
 In `test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job` in `tests/faults/test_run_lifetime.py`, the runs remained before if the other worker kept running. The original script passes.
+
+`test_worker_that_joined_after_prepare_deletes_the_runs_of_a_lost_one` in `tests/known_bugs/test_known_scratch.py` is the expected failure.

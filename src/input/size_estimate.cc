@@ -47,6 +47,7 @@ Result<double> measure_ratio(const proto::InputFile& file) {
   ContentStream stream(file, {}, prefetcher, 0, {});
   StreamPosition position{};
   double ratio = 0;  // Of the last sample, which stands for the rest of the file.
+  double first_ratio = 0;
   for (size_t count = 0; count < kMaxSamplesPerFile; ++count) {
     RS_RETURN_IF_ERROR(stream.read_content(content).status());
     const StreamPosition previous = std::exchange(position, stream.get_decoded_position());
@@ -54,12 +55,15 @@ Result<double> measure_ratio(const proto::InputFile& file) {
     const double previous_ratio = std::exchange(
         ratio, static_cast<double>(position.content_offset - previous.content_offset) /
                    static_cast<double>(position.compressed_offset - previous.compressed_offset));
+    if (count == 0) first_ratio = ratio;
     // The sample after a repetitive one may still be partly repetitive.
     if (std::max(ratio, previous_ratio) <= kMaxUsualRatio) break;
   }
   const double stored_bytes = std::max<double>(file.compressed_bytes(), 1);
   const double unread_bytes = stored_bytes - static_cast<double>(position.compressed_offset);
-  return (static_cast<double>(position.content_offset) + ratio * unread_bytes) / stored_bytes;
+  const double content_bytes = static_cast<double>(position.content_offset) + ratio * unread_bytes;
+  // Further samples only lower the estimate, since the last one may be the most repetitive.
+  return std::min(first_ratio, content_bytes / stored_bytes);
 }
 
 // Each of `groups` has the files of one format.

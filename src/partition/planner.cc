@@ -58,11 +58,6 @@ constexpr uint64_t kMinPreferredTaskBytes = 16 * kMiB;
 constexpr uint64_t kMinRunsPerScratch = 4;
 // Input that exceeds the scratch even with this many such runs for each worker is unlikely to fit.
 constexpr uint64_t kMaxRunsPerScratch = 32;
-// Each worker may be left with less free scratch than one run. Where that would exceed the spare
-// scratch, runs are smaller, down to this many for each worker. The spare scratch is what exceeds
-// this multiple of the input, which incompressible runs take.
-constexpr uint64_t kMaxRunsPerScarceScratch = 256;
-constexpr double kMaxStoredFraction = 1.015;
 // A job keeps its plan and cuts until its input has changed by this share. A boundary is then off
 // by less than that share of the whole, which rebalancing corrects.
 constexpr double kMaxPlannedSizeError = 0.125;
@@ -88,7 +83,6 @@ struct ClusterCapacity {
   uint64_t min_memory_bytes = UINT64_MAX;
   uint64_t scratch_bytes = 0;  // Of the median worker.
   uint64_t worker_count = 0;
-  double total_scratch_bytes = 0;
   Parallelism maps;
   Parallelism reduces;
 };
@@ -134,7 +128,6 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
     if (slot.memory_bytes < median_slot_bytes / 2) continue;
     total.slot_bytes = std::min(total.slot_bytes, slot.memory_bytes);
     total.output_buffer_bytes = std::min(total.output_buffer_bytes, slot.output_buffer_bytes);
-    total.total_scratch_bytes += static_cast<double>(worker.scratch_bytes);
     total.min_memory_bytes = std::min(total.min_memory_bytes, worker.memory_bytes);
     for (const auto& [is_taken, parallelism] : {std::pair(worker.takes_maps, &total.maps),
                                                 std::pair(worker.takes_reduces, &total.reduces)}) {
@@ -194,22 +187,10 @@ uint64_t choose_merge_fan_in(uint64_t record_count, const sort::RecordLayout& la
   return std::min(fan_in, get_max_merge_fan_in(sort_bytes));
 }
 
-// Returns the size of runs with which the input fits however they are placed, or UINT64_MAX if
-// that does not limit it, or only compression can make the input fit.
-uint64_t compute_fitting_run_bytes(uint64_t input_bytes, const ClusterCapacity& cluster) {
-  const double spare_bytes = cluster.total_scratch_bytes - kMaxStoredFraction * input_bytes;
-  if (spare_bytes <= 0 || spare_bytes >= input_bytes || cluster.worker_count == 1)
-    return UINT64_MAX;
-  return std::max({static_cast<uint64_t>(spare_bytes) / cluster.worker_count,
-                   input_bytes / cluster.worker_count / kMaxRunsPerScarceScratch,
-                   kMinTaskBytes / kMinRunsPerScratch});
-}
-
 // Sets `merge_fan_in` to the number of memory loads in the largest run.
 SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLayout& layout,
                               const ClusterCapacity& cluster, uint64_t record_count,
-                              bool force_map_merge, uint64_t run_limit_bytes,
-                              uint32_t& merge_fan_in) {
+                              bool force_map_merge, uint32_t& merge_fan_in) {
   const uint32_t record_size = layout.get_record_size();
   const uint64_t compressed_sort_bytes =
       cluster.slot_bytes - proto::get_decompression_bytes(cluster.slot_bytes);
@@ -221,7 +202,7 @@ SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLay
                job.input_bytes() / cluster.worker_count / kMaxRunsPerScratch);
   const auto get_run_record_count = [&](uint64_t memory_bytes) {
     return std::min(fan_in * get_chunk_capacity(memory_bytes, record_size),
-                    std::min(max_run_bytes, run_limit_bytes) / record_size);
+                    max_run_bytes / record_size);
   };
   const uint64_t unplanned_bytes = std::max<uint64_t>(sum_unplanned_bytes(job), record_size);
   const uint64_t required_count =
@@ -395,37 +376,25 @@ uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
 Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::RecordLayout& layout,
                                    const std::vector<WorkerCapacity>& workers,
                                    bool force_map_merge) {
+  proto::PlanChange change;
   if (job.splits().empty() && sum_unplanned_bytes(job) == 0) {
-    proto::PlanChange change;
     change.mutable_plan();
     return change;
   }
   const uint64_t record_count = std::max<uint64_t>(job.input_bytes() / layout.get_record_size(), 1);
   const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
-  const auto plan_runs = [&](uint64_t run_limit_bytes) -> Result<proto::PlanChange> {
-    proto::PlanChange change;
-    uint32_t merge_fan_in = 0;
-    std::vector<proto::Split> splits =
-        plan_splits(job, choose_split_sizes(job, layout, cluster, record_count, force_map_merge,
-                                            run_limit_bytes, merge_fan_in));
-    change.mutable_added_splits()->Add(splits.begin(), splits.end());
-    if (keeps_plan(job)) return change;
-    splits.insert(splits.end(), job.splits().begin(), job.splits().end());
-    RS_ASSIGN_OR_RETURN(
-        *change.mutable_plan(),
-        create_plan(job.request(), layout, cluster, record_count, estimate_run_count(job, splits),
-                    /*stored_bytes=*/0, /*preferred_range_count=*/0));
-    change.mutable_plan()->set_merge_fan_in(merge_fan_in);
-    return change;
-  };
-  // The memory may be too small to merge more runs, and larger ones may still fit. Only a new plan
-  // checks that.
-  if (!keeps_plan(job)) {
-    Result<proto::PlanChange> change =
-        plan_runs(compute_fitting_run_bytes(job.input_bytes(), cluster));
-    if (change.ok()) return change;
-  }
-  return plan_runs(UINT64_MAX);
+  uint32_t merge_fan_in = 0;
+  std::vector<proto::Split> splits = plan_splits(
+      job, choose_split_sizes(job, layout, cluster, record_count, force_map_merge, merge_fan_in));
+  change.mutable_added_splits()->Add(splits.begin(), splits.end());
+  if (keeps_plan(job)) return change;
+  splits.insert(splits.end(), job.splits().begin(), job.splits().end());
+  RS_ASSIGN_OR_RETURN(
+      *change.mutable_plan(),
+      create_plan(job.request(), layout, cluster, record_count, estimate_run_count(job, splits),
+                  /*stored_bytes=*/0, /*preferred_range_count=*/0));
+  change.mutable_plan()->set_merge_fan_in(merge_fan_in);
+  return change;
 }
 
 Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,

@@ -100,20 +100,15 @@ std::vector<std::string> list_subdirectories(const std::string& root_path, Statu
   return paths;
 }
 
-// Returns the subdirectories that have runs, that with the newest run first.
+// Returns the subdirectories that have runs, in ascending order of their index.
 std::vector<std::string> list_subdirectories_with_runs(const std::string& root_path) {
   Status ignored_error;  // A run that is not found is recomputed.
-  std::map<std::string, ScratchSpace::TimePoint> newest_times;
-  std::vector<std::string> paths;
-  for (const std::string& path : list_subdirectories(root_path, ignored_error)) {
-    for (const OwnedFile& file : list_owned_files(path, ignored_error)) {
-      if (file.is_run) newest_times[path] = std::max(newest_times[path], file.modification_time);
-    }
-    if (newest_times.contains(path)) paths.push_back(path);
-  }
-  std::ranges::sort(paths, [&](const std::string& left, const std::string& right) {
-    return std::tie(newest_times.at(right), left) < std::tie(newest_times.at(left), right);
+  std::vector<std::string> paths = list_subdirectories(root_path, ignored_error);
+  std::erase_if(paths, [&](const std::string& path) {
+    return std::ranges::none_of(list_owned_files(path, ignored_error), &OwnedFile::is_run);
   });
+  std::ranges::sort(paths, {},
+                    [](const std::string& path) { return std::pair(path.size(), path); });
   return paths;
 }
 
@@ -244,7 +239,7 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
       return make_error(StatusCode::kInvalidArgument, "scratch={} must be a local directory", text);
     }
     space->root_paths_.push_back(root_path);
-    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_latest_subdirectory(root_path));
+    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_initial_subdirectory(root_path));
     storage::check_mount(root_path).IgnoreError();  // Makes the mount known.
   }
   space->probe_path_ = storage::join_url(space->directories_.at(0).path, "worker_id");
@@ -275,7 +270,7 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
   }
 }
 
-Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_latest_subdirectory(
+Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_initial_subdirectory(
     const std::string& root_path) {
   for (std::string& path : list_subdirectories_with_runs(root_path)) {
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));

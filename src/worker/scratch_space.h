@@ -1,7 +1,7 @@
 // The scratch directories of one worker: locks, identity, placement of files and the size limit.
 //
-// A worker locks one subdirectory `rangesort-worker-N` of each scratch directory: the free one with
-// the newest run, or else the first free one. It holds `worker_id`, unfinished files UNIQUE.tmp and
+// A worker locks one subdirectory `rangesort-worker-N` of each scratch directory: the first free
+// one with runs, or else the first free one. It holds `worker_id`, unfinished files UNIQUE.tmp and
 // runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files with other names are never read or deleted.
 #pragma once
 
@@ -131,7 +131,7 @@ class ScratchSpace {
 
   ScratchSpace() = default;
   static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
-  static Result<LockedDirectory> lock_latest_subdirectory(const std::string& root_path);
+  static Result<LockedDirectory> lock_initial_subdirectory(const std::string& root_path);
   // Locks a new subdirectory if the present one was deleted or its disk was replaced.
   Status ensure_writable_directory(size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Result<size_t> choose_directory(uint64_t max_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -8,6 +8,7 @@ from support.gated_job import GatedJob
 from support.hosts import make_host_name_prefix
 from support.namespace import Namespace
 from support.process import wait_until
+from support.records import create_job, make_random_records
 from test_scratch_disks import create_random_job, prepare_job
 
 
@@ -83,12 +84,8 @@ def test_job_fails_once_the_small_worker_has_failed_too(cluster):
     assert len(cluster.list_events(status["job_id"], "plan_discarded")) == 1
 
 
-def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
-    job = create_random_job(cluster, 2_000_000, file_count=1)
-    # No run fits on either small disk.
-    weights = (20, 20, 20, 2, 2)
-    for weight in weights:
-        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
-                      memory="256MiB")
+def test_scratch_of_the_documented_size_suffices_for_many_ranges(cluster):
+    job = create_job(cluster.storage, make_random_records(500_000), "--ranges", 250, key="0:10")
+    cluster.start(8, "--scratch-limit", int(1.04 * job.records.size / 8), memory="16MiB")
     cluster.run_job(job)
     check_output(job)

@@ -32,6 +32,23 @@ def test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_sc
     assert status["maps"]["reruns"] == 0
 
 
+def test_workers_that_restart_in_their_original_order_keep_their_subdirectories(cluster):
+    directory = cluster.directory / "shared"
+    workers = [cluster.start(1, scratch_directory=directory)[0] for _ in range(2)]
+    worker_ids = [cluster.get_worker_status(worker)["worker_id"] for worker in workers]
+    for index, worker in enumerate(workers):
+        worker.terminate()
+        # A run of another cluster. The second subdirectory has the newer one.
+        name = "-".join([f"{index + 1:016x}"] * 3) + ".run"
+        path = directory / f"rangesort-worker-{index}" / name
+        path.touch()
+        os.utime(path, (time.time() - 120 + 60 * index,) * 2)
+    for worker in workers:
+        worker.start()
+        cluster.wait_for_workers()
+    assert [cluster.get_worker_status(worker)["worker_id"] for worker in workers] == worker_ids
+
+
 @pytest.mark.parametrize("is_survivor_stopped", [False, True])
 def test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job(
         cluster, is_survivor_stopped):

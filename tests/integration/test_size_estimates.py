@@ -21,3 +21,17 @@ def test_size_of_a_stream_that_starts_with_blank_records(cluster, suffix, compre
     cluster.start(2)
     cluster.wait_for_job(job_id)
     check_output(job)
+
+
+def test_blank_records_after_the_first_sample_do_not_raise_the_estimate(cluster):
+    records = np.vstack([np.zeros((211_000, 100), np.uint8), make_random_records(10_000, seed=2)])
+    records[:11_000:100] = make_random_records(110)  # A ratio of about 100 in the first sample.
+    content = compress_zstd(records.tobytes())
+    cluster.storage.write_file("input/a.dat.zst", content)
+    cluster.start_coordinator()
+    job = Job(cluster.storage, records, key="0:28")
+    job_id = cluster.submit_job(job)
+    assert 64 < cluster.get_status(job_id)["input_bytes"] / len(content) < 128
+    cluster.start(2)
+    cluster.wait_for_job(job_id)
+    check_output(job)

@@ -44,6 +44,17 @@ def drain_worker(cluster, worker):
     cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
 
 
+@mark_known_bug(93)
+def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
+    job = create_random_job(cluster, 2_000_000, file_count=1)
+    # No run fits on either small disk.
+    weights = (20, 20, 20, 2, 2)
+    for weight in weights:
+        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
+                      memory="256MiB")
+    check_success_without_shortage(cluster, job)
+
+
 @mark_known_bug(95)
 def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
     [old_worker] = cluster.start(1)
@@ -86,14 +97,6 @@ def test_prepared_job_counts_a_lost_worker(cluster):
     status = cluster.get_status(job_id)
     with expect_bug():
         assert status["workers"]["lost"] == 1
-
-
-@mark_known_bug(93)
-def test_scratch_of_the_documented_size_suffices_for_a_small_input(cluster):
-    job = create_random_job(cluster, 20_000, file_count=1)
-    for weight in (0.3, 0.3, 0.3, 0.05, 0.05):
-        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight))
-    check_success_without_shortage(cluster, job)
 
 
 @mark_known_bug(92)
