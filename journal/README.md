@@ -189,7 +189,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | fixed |
 | [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | fixed |
 | [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | partly fixed |
-| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | partly fixed |
+| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | open |
 | [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | partly fixed |
 | [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | open |
 | [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
@@ -261,7 +261,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | fixed |
 | [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
 | [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
-| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | fixed |
+| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | partly fixed |
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
@@ -269,11 +269,11 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | partly fixed |
 | [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
 | [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | partly fixed |
-| [173](bug-173-late-outputs-of-linked-night.md) | --exclude-sorted misses the late outputs of a night that is a symbolic link | fixed |
+| [173](bug-173-late-outputs-of-linked-night.md) | --exclude-sorted misses the late outputs of a night that is a symbolic link | partly fixed |
 | [174](bug-174-merge-lacks-late-output.md) | A merge that lacks a night's late output is silent once the input is archived | fixed |
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
 | [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
-| [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | fixed |
+| [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | partly fixed |
 | [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
