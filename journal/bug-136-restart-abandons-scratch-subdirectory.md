@@ -18,6 +18,8 @@ A starting worker takes the lowest free subdirectory that has runs, or else the 
 
 The first fix, b16156e, took the subdirectory with the newest run. The model tester "scratch3" found that two clusters on one `--scratch` then exchanged subdirectories after a restart in the original order (find 1): both jobs reran every map, and the old runs outlived them.
 
+A starting worker can also take the subdirectory of another cluster's stopped worker, and then delete its runs (finds 6 and 7 of the same tester). Bugs 165 and 94 record those cases.
+
 ## Cost
 
 A worker lists all subdirectories at its start.
