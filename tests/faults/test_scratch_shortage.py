@@ -5,6 +5,7 @@ import time
 from support.checker import check_output
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.namespace import Namespace
+from support.process import wait_until
 from support.records import create_job, make_random_records, make_records
 from support.waste import check_within_budget, compute_budget_bytes
 
@@ -51,8 +52,13 @@ def test_job_waits_for_restarting_holders_while_the_other_worker_is_full(cluster
         holder.kill()
     status = gated.wait_for_status(lambda status: status["blocked_reason"])
     assert "scratch" in status["blocked_reason"]
+    # Both return at once. tests/known_bugs/test_known_full_worker.py has the other order.
+    cluster.coordinators[0].pause()
     for holder in holders:
         holder.start(gated.faults)
+    for holder in holders:
+        wait_until(lambda: holder.read_log().count("worker_started") == 2, "the holder starts")
+    cluster.coordinators[0].resume()
     status = gated.run_to_success()
     assert gated.list_events("runs_adopted")
     # At worst, the holder that returns first reruns the maps of the other.
