@@ -10,6 +10,7 @@
 #include "input/file_names.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
+#include "output/sources.h"
 #include "storage/storage.h"
 
 namespace rangesort::client {
@@ -34,7 +35,7 @@ struct RecordedJob {
   output::Manifest manifest;
   proto::InputOptions options;  // Without its transient patterns.
   bool marks_transient_patterns = true;
-  std::vector<std::string> holder_urls;  // The excluded outputs with files of its input.
+  std::vector<proto::Exclusion> holders;  // The excluded outputs with files of its input.
 };
 
 Result<RecordedJob> read_job(
@@ -49,7 +50,7 @@ Result<RecordedJob> read_job(
   RecordedJob job{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
   if (!list.provenance) return job;
   for (const proto::Exclusion& exclusion : list.provenance->exclusions()) {
-    if (exclusion.shares_input()) job.holder_urls.push_back(exclusion.output_url());
+    if (exclusion.shares_input()) job.holders.push_back(exclusion);
   }
   return job;
 }
@@ -184,19 +185,36 @@ bool apply_options(const std::string& output_url, const NightOptions& night,
   return has_new_exclusion;
 }
 
+// Whether the output that `job` recorded as `holder` is absent, or was replaced by one without a
+// file of the job's input.
+Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& holder) {
+  const Result<output::Manifest> manifest = output::read_manifest(holder.output_url());
+  if (!manifest.ok()) return absl::IsNotFound(manifest.status());
+  if (manifest->job_id == holder.job_id()) return false;
+  RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
+                      output::read_sources(holder.output_url(), *manifest));
+  proto::JobRequest request;
+  request.mutable_input_urls()->Add(job.manifest.input_urls.begin(), job.manifest.input_urls.end());
+  const input::InputMatcher matcher(request);
+  return std::ranges::none_of(sources.files, [&](const proto::SourceFile& source) {
+    return matcher.is_selected(source.url());
+  });
+}
+
 }  // namespace
 
 Status inherit_options(const std::string& output_url, proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
   apply_options(output_url, night, request);
-  for (const std::string& url : night.job.holder_urls) {
-    if (get_first_output_url(url) == get_first_output_url(output_url) ||
-        !absl::IsNotFound(output::read_manifest(url).status()))
-      continue;
+  for (const proto::Exclusion& holder : night.job.holders) {
+    const std::string& url = holder.output_url();
+    if (get_first_output_url(url) == get_first_output_url(output_url)) continue;
+    RS_ASSIGN_OR_RETURN(const bool is_missing, is_holder_missing(night.job, holder));
+    if (!is_missing) continue;
     request.set_listing_refusal(fmt::format(
-        "output={} left files of this input to output={}, which is missing, so they may already be "
-        "sorted; repeat the command of output={}: with --exclude-sorted and the new URL if that "
-        "output was moved or merged, or without it to sort those files again",
+        "output={} left files of this input to output={}, which is missing or was replaced, so "
+        "they may already be sorted; repeat the command of output={}: with --exclude-sorted and "
+        "the new URL if that output was moved or merged, or without it to sort those files again",
         output_url, url, get_first_output_url(output_url)));
   }
   return {};

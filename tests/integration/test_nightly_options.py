@@ -340,6 +340,28 @@ def test_next_night_does_not_sort_the_file_of_a_moved_output_again(nights, is_la
     nights.check_outputs()
 
 
+def test_next_night_does_not_sort_the_file_of_a_moved_output_whose_url_is_reused(nights):
+    sort_urgent_file(nights, False)
+    (nights.storage.root / "sorted/urgent").rename(nights.storage.root / "sorted/billed")
+    nights.cluster.run_job(nights.make_job("claims").replace(
+        output="sorted/urgent", records=nights.deliver_file("claims", "a.dat")))
+    assert "was replaced" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    nights.sort_day(DAYS[0], "--exclude-sorted", nights.storage.get_url("sorted/billed"))
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_excluded_output_that_is_sorted_again_blocks_no_late_file(nights):
+    sort_urgent_file(nights, False)
+    nights.delete_output("urgent")
+    nights.cluster.run_job(nights.make_job(f"{DAYS[0]}/urgent.dat").replace(
+        output="sorted/urgent", records=nights.deliveries[-1]))
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
 def test_output_that_is_deleted_with_its_file_does_not_affect_the_next_night(nights):
     sort_urgent_file(nights, False)
     nights.delete_output("urgent")
