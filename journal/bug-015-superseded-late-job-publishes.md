@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a late job whose commit was already decided, and then interrupted by a takeover or an outage, is still published if its night is deleted meanwhile, so its records can be in two outputs. The job and its readers usually warn. Let a night's jobs end before deleting it, or delete the late output too and repeat the nightly command.
+Known issue: On S3, a late job whose commit was already decided, and then interrupted by a takeover or an outage, is still published if its night is deleted meanwhile, so its records can be in two outputs. The job and its readers usually warn. Let a night's jobs end before deleting it, or delete the late output too and repeat the nightly command. On any storage, an excluded manifest that is briefly unreadable after such an interruption leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -56,6 +56,11 @@ deletes it with the night.
 
 The same tester found that an excluded manifest that was merely unreadable after a takeover
 discarded all ranges. Such a decision is now completed with that warning on either storage.
+
+The model tester "final2" showed on bfb08d1 that this warning stays after the manifest is readable
+again, because it is part of the published manifest (find 6). That is open: a repair needs the commit
+to wait for the excluded manifest, and was not attempted. The expected failure is
+`test_exclusion_that_was_briefly_unreadable_leaves_no_warning`.
 
 ## Cost
 

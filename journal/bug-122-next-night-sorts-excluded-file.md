@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. A merge of a night lists a file as late that the night left to an `--exclude-sorted` output; do not sort it again. A plain repeat sorts a file that only an earlier repeat excluded, so pass that pattern each time.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. A merge of a night lists a file as late that the night left to an `--exclude-sorted` output; do not sort it again. A plain repeat sorts a file that only an earlier repeat excluded, so pass that pattern each time. If a night's `--exclude-sorted` output is moved, and another job writes a file of the same night to its URL, the next night sorts the moved output's files again with status 0; give each such job its own URL. If two nights share an undated `--input` with a file, and the first one's output is deleted, other nights refuse the second one's late files (status 4); repeat the second night's command.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -45,9 +45,14 @@ The model tester "nightly2" found, on 9fe86cf:
 - Find 11, open and not attempted: a merge does not know its nights' `--exclude-sorted` outputs.
 - Also open: a plain repeat does not apply the patterns that an earlier repeat recorded.
 
+The model tester "final2" found, on bfb08d1:
+
+- Find 3, partly fixed: another job's output at the URL of a moved `--exclude-sorted` output hid the move. An output with another job id than the recorded one now counts as missing, unless it has a file of the night's input. The job id alone would refuse late files after an output was merely sorted again. Open: a new output with a different file of that input still hides the move, because a night does not record which files it left to an output.
+- Find 2, open, a regression of 39ba6e1: `shares_input` covers all of a night's inputs, but another night's check has only the dated ones. So a deleted output that held only a file of an undated input refuses a late file. Skipping the refusal there would sort the files of a moved output twice, which is worse.
+
 ## Cost
 
-Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too.
+Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. The client reads the input list of a replaced `--exclude-sorted` output.
 
 ## Tests
 
@@ -56,3 +61,5 @@ All are in `tests/integration/test_nightly_options.py`. `test_file_that_a_night_
 These failed with the comparison of dry runs: `test_repeat_that_sorts_a_late_file_does_not_restore_an_ended_exclusion`, `test_exclusion_of_a_failed_repeat_lasts`, `test_exclusion_of_a_repeat_lasts_if_its_file_arrives_afterwards`, `test_new_first_output_overrides_the_patterns_of_a_remaining_late_output`, `test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night`, `test_config_exclusion_that_matches_a_sorted_file_blocks_no_late_file` and `test_malformed_file_that_the_config_excludes_is_not_listed_as_omitted`. So did `test_late_output_of_one_named_file_does_not_set_the_options_of_its_night`, `test_file_that_a_night_left_to_another_output_is_not_sorted_again`, `test_input_list_of_the_config_applies_to_its_night_alone`, `test_pattern_in_a_late_output_of_release_1_2_is_not_inherited` and `test_command_needs_no_home_variable_and_accepts_a_piped_config`. The other tests of exclusions there cover the earlier finds.
 
 For finds 3, 4, 6 and 9 of "nightly2", these failed on their exit status or records: `test_late_output_of_release_1_2_ends_only_the_exclusions_of_its_files`, `test_own_command_does_not_sort_a_file_that_its_night_left_to_another_output` and `test_next_night_does_not_sort_the_file_of_a_moved_output_again`. The four scripts pass. `test_output_that_is_deleted_with_its_file_does_not_affect_the_next_night` has the nearest case without a refusal. `tests/known_bugs/test_known_nightly.py` has the open cases.
+
+For find 3 of "final2", `test_next_night_does_not_sort_the_file_of_a_moved_output_whose_url_is_reused` got status 0 before the fix. `test_excluded_output_that_is_sorted_again_blocks_no_late_file` has the nearest case without a refusal. The open cases are `test_output_url_that_is_reused_for_the_same_night_repeats_no_records` and `test_deleted_output_with_an_undated_file_blocks_no_late_file`.

@@ -20,6 +20,8 @@ A command without `--prepare` that finds nothing to sort cancels its output's st
 
 The first fix cancelled any stopped job once the command's input was all sorted. The model tester "nightly2" showed on 9fe86cf that this hid a lost prepared file with exit status 0 (find 1), and that a command with another input cancelled a prepared job (find 2). It also missed a first job whose only file was given up (find 10).
 
+The model tester "final2" met the remaining case on bfb08d1 (find 4): a failed job with two bad files that were both given up. A job's error names one file, so nothing shows that the other was bad too, and not lost. The manual now says to cancel such a job.
+
 ## Cost
 
 None.
