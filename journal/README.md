@@ -209,7 +209,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | partly fixed |
 | [111](bug-111-read-exits-2-after-records.md) | `read` exits 2 after it has written records | fixed |
 | [112](bug-112-python-follows-moved-link.md) | Python reports damage when a link to the output moves | fixed |
-| [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | fixed |
+| [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | partly fixed |
 | [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | fixed |
 | [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
 | [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | fixed |
@@ -232,7 +232,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [133](bug-133-removed-file-warns-permanently.md) | Removing a duplicate or moving a misfiled file leaves a correct night at status 4 | open |
 | [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | open |
 | [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | partly fixed |
-| [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | fixed |
+| [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | partly fixed |
 | [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
 | [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | fixed |
@@ -274,9 +274,12 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
 | [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
 | [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | partly fixed |
-| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
+| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | partly fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
-| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
+| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | partly fixed |
 | [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | open |
 | [183](bug-183-interrupted-call-is-permanent.md) | An interrupted system call counts as a permanent error | fixed |
+| [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | open |
+| [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | open |
+| [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | open |

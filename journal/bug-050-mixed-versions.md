@@ -34,6 +34,8 @@ The rest is open:
 - A cache of the mount may answer the second read.
 - A writer that keeps a file's old times would need a second read of all input, which would defeat the preparation. This was not built.
 
+The model tester "review2" (find 8) showed that a file that changes after a failed second read costs one more reconciliation and up to three futile map attempts, since the early listing is then stale. The output is right.
+
 ## Cost
 
 One more system call for each read of a POSIX file. Input that is not yet on disk, usually that of the last 30 s, is read only as fast as its disk writes.

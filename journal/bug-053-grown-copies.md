@@ -48,4 +48,4 @@ Up to eight more record hashes for each file, and 34 bytes in its map's result. 
 
 `test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the case of one record. `tests/integration/test_prepended_copies.py` has growth at the start, for a job, a late job and both readers; before, each sorted or read the records twice. The script of the range copy passes. That of the grown copies fails only for one record.
 
-`test_late_copy_of_exactly_the_last_16_records_is_refused` had exit status 0 before. `test_removal_of_a_refused_late_copy_leaves_no_unfinished_output` fails on the commit that "warnings2" tested. Both of its scripts pass.
+`test_late_copy_of_exactly_the_last_16_records_is_refused` had exit status 0 before. `test_removal_of_a_refused_late_copy_leaves_no_unfinished_output` is an expected failure of bug 135. Both of its scripts pass.

@@ -22,6 +22,8 @@ That limit repairs a regression that the model tester "scratch3" found in 6f75cc
 
 Rejected: a constant limit on the ratio, which would underestimate files that are repetitive throughout. Not attempted: a plan that does not enforce its limits on an estimate.
 
+Long samples of eight files at once took 107 MB of the coordinator's memory, which `test_files_with_long_zstd_windows_are_read_one_at_a_time` caught. They now run one at a time.
+
 ## Cost
 
 The coordinator decodes up to 16 MiB instead of 1 MiB of each sampled file with such a ratio. Other files cost no more.

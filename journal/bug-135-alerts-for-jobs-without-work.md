@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A failed or prepared job whose files were all removed, or sorted elsewhere, keeps its alert, unless it failed on its only file; run `rangesort cancel` for it.
+Known issue: A failed or prepared job whose files were all removed, or sorted elsewhere, keeps its alert, makes a glob warn and a merge refuse, unless it failed on its only, malformed file; run `rangesort cancel` for it.
 
 Found by the model tester "operations" (find 10), on 2b3457f.
 
@@ -21,6 +21,8 @@ A command without `--prepare` that finds nothing to sort cancels its output's st
 The first fix cancelled any stopped job once the command's input was all sorted. The model tester "nightly2" showed on 9fe86cf that this hid a lost prepared file with exit status 0 (find 1), and that a command with another input cancelled a prepared job (find 2). It also missed a first job whose only file was given up (find 10).
 
 The model tester "final2" met the remaining case on bfb08d1 (find 4): a failed job with two bad files that were both given up. A job's error names one file, so nothing shows that the other was bad too, and not lost. The manual now says to cancel such a job.
+
+The narrower rule no longer cancels a late job that refused its only file as a grown copy. That job fails with `input_changed`, as does one whose file was lost, which must stay reported. `test_removal_of_a_refused_late_copy_leaves_no_unfinished_output` is therefore an expected failure; it checks that `cancel` ends the warning.
 
 ## Cost
 

@@ -1,6 +1,8 @@
 # Bug 136: a restarted worker abandons its runs on a shared --scratch
 
-State: fixed
+State: partly fixed
+
+Known issue: If two clusters share a `--scratch`, a restarted worker of one can take the other's runs, whose maps then rerun. Give each cluster its own directory.
 
 Found by the model tester "operations" (find 14), on 2b3457f.
 
@@ -19,6 +21,8 @@ A starting worker takes the lowest free subdirectory that has runs, or else the 
 The first fix, b16156e, took the subdirectory with the newest run. The model tester "scratch3" found that two clusters on one `--scratch` then exchanged subdirectories after a restart in the original order (find 1): both jobs reran every map, and the old runs outlived them.
 
 A starting worker can also take the subdirectory of another cluster's stopped worker, and then delete its runs (finds 6 and 7 of the same tester). Bugs 165 and 94 record those cases.
+
+The model tester "review2" (find 3) showed a regression that remains: if two clusters share a `--scratch`, the worker of an idle one takes the subdirectory that has the other's runs. A subdirectory does not name its cluster. `test_worker_of_an_idle_cluster_leaves_the_runs_of_another` is its expected failure.
 
 ## Cost
 

@@ -18,6 +18,8 @@ While both holders are away, the full worker gets two maps at a time, and each f
 
 Not attempted. One failure on a worker that reports too little scratch could be final.
 
+The model tester "review2" found the first form of that expected failure weaker than the fault test; it now keeps the other assertions, and a ceiling of 1.75 times the input.
+
 ## Tests
 
 The fault test's outcome depended on the order of the two restarts. It now pauses the coordinator until both holders have started, with its bounds unchanged. The other order is an expected failure with the same bound, in `tests/known_bugs/test_known_full_worker.py`.

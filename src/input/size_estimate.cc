@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cmath>
 #include <map>
+#include <mutex>
 #include <span>
 #include <utility>
 
@@ -40,7 +41,9 @@ void set_content_bytes(proto::InputFile& file, uint64_t content_bytes, uint32_t 
 }
 
 // The decoder's window is on the heap, where only what it has decompressed becomes resident.
-Result<double> measure_ratio(const proto::InputFile& file) {
+// Only one caller at a time, which holds `long_sample_mutex`, takes more than one sample.
+Result<double> measure_ratio(const proto::InputFile& file, std::mutex& long_sample_mutex) {
+  std::unique_lock lock(long_sample_mutex, std::defer_lock);  // Outlives the window.
   std::vector<std::byte> buffer(kSampleBufferBytes);
   std::vector<std::byte> content(kSampleBytes);
   Prefetcher prefetcher({{&file, 0, kSampleBufferBytes / 2}}, buffer);
@@ -49,6 +52,7 @@ Result<double> measure_ratio(const proto::InputFile& file) {
   double ratio = 0;  // Of the last sample, which stands for the rest of the file.
   double first_ratio = 0;
   for (size_t count = 0; count < kMaxSamplesPerFile; ++count) {
+    if (count == 1) lock.lock();
     RS_RETURN_IF_ERROR(stream.read_content(content).status());
     const StreamPosition previous = std::exchange(position, stream.get_decoded_position());
     if (position.compressed_offset == previous.compressed_offset) break;
@@ -70,6 +74,7 @@ Result<double> measure_ratio(const proto::InputFile& file) {
 Status extrapolate_sizes(const std::map<proto::Compression, Files>& groups, uint32_t record_size) {
   std::map<const proto::InputFile*, Result<double>> ratios;
   Files sampled_files;
+  std::mutex long_sample_mutex;
   for (const auto& [compression, files] : groups) {
     const size_t count = std::min(files.size(), kMaxSampledFileCount / groups.size());
     for (size_t index = 0; index < count; ++index) {
@@ -79,7 +84,7 @@ Status extrapolate_sizes(const std::map<proto::Compression, Files>& groups, uint
   RS_RETURN_IF_ERROR(
       run_in_parallel(sampled_files.size(), kStorageConcurrency, [&](size_t index, size_t) {
         Result<double>& ratio = ratios.at(sampled_files[index]);
-        ratio = measure_ratio(*sampled_files[index]);
+        ratio = measure_ratio(*sampled_files[index], long_sample_mutex);
         return keep_outage(ratio.status());
       }));
   for (const auto& [compression, files] : groups) {

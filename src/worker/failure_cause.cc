@@ -2,8 +2,6 @@
 
 #include <absl/strings/cord.h>
 
-#include <cerrno>
-
 #include "input/input_errors.h"
 
 namespace rangesort::worker {
@@ -23,10 +21,6 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
     case ErrorSource::kOutput:
       return is_transient ? Failure::STORAGE_UNAVAILABLE : Failure::OUTPUT_UNWRITABLE;
     case ErrorSource::kScratch:
-      // A network disk may serve all workers, and recover like any other storage.
-      if (has_error_number(error, ETIMEDOUT) || has_error_number(error, ESTALE)) {
-        return Failure::STORAGE_UNAVAILABLE;
-      }
       return absl::IsResourceExhausted(error) ? Failure::SCRATCH_FULL : Failure::SCRATCH_FAILED;
     case ErrorSource::kStoredRun:
       return is_transient ? Failure::SCRATCH_FAILED : Failure::RUN_MISSING;

@@ -25,13 +25,3 @@ def test_brief_timeouts_lose_no_run(cluster):
     gated.run_to_success()
     assert worker.count_faults("scratch.open", "etimedout") == 2
     assert gated.list_events("run_lost") == []
-
-
-def test_job_waits_while_writes_to_its_only_scratch_time_out(cluster):
-    gated = GatedJob(cluster)
-    rules = ",".join(f"scratch.write=etimedout@{count}" for count in range(1, 7))
-    [worker] = gated.add_workers(1, faults=rules)
-    gated.submit()
-    gated.gate.open()
-    gated.run_to_success()
-    assert worker.count_faults("scratch.write", "etimedout") == 6

@@ -5,7 +5,6 @@ import pytest
 
 import rangesort
 from support.inputs import InputTree
-from support.process import wait_until
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -69,16 +68,3 @@ def test_late_copy_of_exactly_the_last_16_records_is_refused(tree, name):
     assert result.returncode in (1, 2) and b"--duplicate-files keep" in result.stdout
     tree.write_files(f"in/{name}", record_count=16)
     tree.sort(["in"], "night-late-1", [f"in/{name}"], options)
-
-
-def test_removal_of_a_refused_late_copy_leaves_no_unfinished_output(tree, cluster):
-    tree.sort(["in"], "sorted/01", ["in/a.dat"])
-    write_copy(tree, "in/b.dat")
-    job = tree.create_job(["in"], "sorted/01-late-1",
-                          options=["--exclude-sorted", tree.get_url("sorted/01")])
-    tree.submit(job, expected_status=1)
-    tree.storage.delete_file("in/b.dat")
-    assert b"all_sorted" in tree.submit(job, expected_status=2).stdout
-    wait_until(lambda: not cluster.run_command("read", tree.get_url("sorted/*")).stderr,
-               "the deletion of the staging directory")
-    tree.sort(["sorted/*"], "month", ["in/a.dat"])

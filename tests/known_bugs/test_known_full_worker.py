@@ -21,11 +21,16 @@ def test_holders_that_return_in_turn_beside_a_full_worker_repeat_at_most_the_inp
         holder.kill()
     gated.wait_for_status(lambda status: "scratch" in (status["blocked_reason"] or ""))
     first, second = sorted(holders, key=lambda holder: holder.count_faults("map.start"))
-    map_count = sum(holder.count_faults("map.start") for holder in holders)
+    map_counts = [holder.count_faults("map.start") for holder in holders]
     first.start(gated.faults)
-    wait_until(lambda: first.count_faults("map.start") >= map_count,
+    wait_until(lambda: first.count_faults("map.start") >= sum(map_counts),
                "the first holder reruns the maps of the second")
     second.start(gated.faults)
     status = gated.run_to_success()
+    assert gated.list_events("runs_adopted")
+    assert (sum(holder.count_faults("map.start") for holder in holders)
+            <= sum(map_counts) + max(map_counts))
+    # Six failed maps of an eighth of the input each, and every map at most once.
+    assert status["reexecuted_bytes"] <= 1.75 * status["input_bytes"]
     with expect_bug():
         assert status["reexecuted_bytes"] <= status["input_bytes"] + compute_budget_bytes(status)
