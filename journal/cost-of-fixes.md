@@ -18,3 +18,22 @@ Release 1.2 (2b3457f) and d103e16 ran alternately, three times each, on one idle
 The fixes were timed together, so the causes come from reading, not from measurements of single fixes. Each bug's file counts its own operations.
 
 Not timed: large files after a `chmod` or a rename, which the coordinator now reads whole; sources of 1.0; versioned buckets; slow disks; stores with real latency; and the coordinator's memory with many files.
+
+## After the read-back and the second read
+
+The same method and machine, with a08a8b1. Both columns were measured anew. The small files and the nights' input were written just before their first runs, so those may include the second read.
+
+| Workload | 1.2 | a08a8b1 | Ratio of medians | Likely new cause |
+|---|---|---|---|---|
+| `sort` of 4 GB that are on disk | 3.51, 2.49, 2.39 | 4.68, 3.00, 3.00 | 1.20 | The output is read back (bug 55), here from a fast local disk |
+| The same, just after the input was copied | 2.43, 2.34, 3.61 | 5.42, 6.10, 7.95 | 2.51 | The input is read twice (50) |
+| `sort` of 100,000 files | 3.21, 3.19, 3.08 | 4.63, 4.91, 4.71 | 1.48 | The second read (50), tail checksums (53) |
+| Fourth nightly command | 3.36, 3.46, 3.14 | 5.18, 4.81, 4.20 | 1.43 | 50, 55 |
+| Its repeat | 3.04, 3.21, 2.71 | 3.64, 4.29, 3.62 | 1.20 | |
+| Its repeat after `chmod -R` | 4.15, 4.88, 4.63 | 6.95, 7.40, 5.97 | 1.50 | |
+| Merge of those four nights | 2.16, 2.16, 1.86 | 4.16, 4.49, 3.76 | 1.93 | 55 |
+| `read --key` of their glob | 0.20, 0.14, 0.14 | 0.26, 0.21, 0.20 | 1.50 | |
+| Fourth nightly command on MinIO | 0.80, 0.81, 0.75 | 2.00, 2.12, 1.89 | 2.50 | |
+| One such job on MinIO | 0.16, 0.15, 0.15 | 0.18, 0.18, 0.18 | 1.20 | 55 |
+
+Again no single fix was timed. In the simulator, the read-back adds 20% to a job without faults, and 75% with a slow store.
