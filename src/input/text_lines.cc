@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <set>
 #include <vector>
 
 #include "base/utf8.h"
@@ -143,6 +144,24 @@ bool has_padded_lines(std::string_view head, uint32_t record_size) {
           ends_record(lines.back()));
 }
 
+// Returns whether `head` is text whose NUL-padded fields are aligned with its lines instead of its
+// records: they end at far fewer distinct offsets of a line than of a record.
+bool has_line_aligned_padding(std::string_view head, uint32_t record_size) {
+  if (!is_padded_text(head)) return false;
+  std::set<size_t> line_offsets, record_offsets;
+  size_t line_start = 0, line_count = 0;
+  for (size_t offset = 1; offset < head.size(); ++offset) {
+    if (head[offset - 1] == 0 && head[offset] != 0) {
+      line_offsets.insert(offset - line_start);
+      record_offsets.insert(offset % record_size);
+    } else if (head[offset] == '\n' && !is_beside_nul(head, offset)) {
+      line_start = offset + 1;
+      ++line_count;
+    }
+  }
+  return line_count >= kMinRegularLineCount && 2 * line_offsets.size() < record_offsets.size();
+}
+
 std::optional<std::string_view> identify_text_format(const std::vector<std::string_view>& lines) {
   if (std::ranges::all_of(lines, [](auto line) { return line.starts_with('{'); })) {
     return "JSON Lines";
@@ -178,7 +197,8 @@ bool is_text_with_lines(std::string_view head, uint32_t record_size) {
       offset > text.size() &&
       (text.size() >= kMinTextBytes || (text.size() >= kMinUtf8Bytes && is_valid_utf8(text)));
   if (!is_text) {
-    return has_padded_lines(head, record_size) || has_other_line_period(head, record_size);
+    return has_padded_lines(head, record_size) || has_line_aligned_padding(head, record_size) ||
+           has_other_line_period(head, record_size);
   }
   // Records that end with CR alone have the right size. Other such lines are refused for lack of
   // LF.

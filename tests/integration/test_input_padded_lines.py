@@ -78,3 +78,35 @@ def test_lines_of_another_size_that_are_mostly_binary_are_refused(tree):
 def test_lines_of_two_records_with_a_padded_last_field_are_refused(tree):
     write_lines(tree, [line[:20].ljust(199, b"\0") + b"\n" for line in make_lines(1000)])
     tree.check_refusal(["input"], "a.dat", "pass --record-size 200")
+
+
+def make_irregular_lines(kind):
+    lines = make_lines(900)
+    sizes = np.random.default_rng(1).permutation(900) % 9
+    if kind == "mixed_terminators":
+        return [line[:-1] + b"\r\n" if size % 3 else line for size, line in zip(sizes, lines)]
+    if kind == "variable_last_field":
+        return [line[:-1].ljust(103, b"x")[:95 + index % 9] + b"\n"
+                for index, line in enumerate(lines)]
+    return [b"P" * size + line[:95] + b"\n" for size, line in zip(sizes, lines)]
+
+
+@pytest.mark.parametrize("kind", ["mixed_terminators", "variable_last_field",
+                                  "variable_first_field"])
+def test_padded_lines_of_irregular_sizes_are_refused(tree, kind):
+    write_lines(tree, make_irregular_lines(kind))
+    tree.check_refusal(["input"], "a.dat", "not record_size=100")
+    tree.sort(["input"], "output", ["input/a.dat"], ("--record-terminator", "none"))
+
+
+@pytest.mark.parametrize("last_field", [b"", b"\0\0\0\n", b"\n"])
+def test_records_with_line_feeds_in_a_padded_text_field_are_sorted(tree, last_field):
+    generator = np.random.default_rng(1)
+
+    def make_address():
+        return b"\n".join(b"a" * size for size in generator.integers(1, 20, 3))
+
+    write_lines(tree, [(b"%d" % index).ljust(10, b"\0")
+                       + make_address().ljust(90 - len(last_field), b"\0") + last_field
+                       for index in range(1000)])
+    tree.sort(["input"], "output", ["input/a.dat"])
