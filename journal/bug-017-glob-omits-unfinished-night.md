@@ -44,3 +44,5 @@ In `tests/integration/test_read_globs.py`, on POSIX and S3: `test_glob_reports_f
 The fault test `test_job_whose_publication_was_rejected_can_be_discarded` now expects exactly the marker after an expiry on S3, in place of no key.
 
 `test_merge_says_how_to_remove_the_marker_of_an_unknown_job` and `test_exclusion_glob_refuses_an_unfinished_night_after_a_preparation` failed before those changes. So did `test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job`.
+
+The three original scripts stop in their set-up, because the third night now exits with status 4 for the missed second one. With that status accepted, all three pass on 6491d93.

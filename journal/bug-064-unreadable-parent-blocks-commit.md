@@ -18,7 +18,7 @@ The output's parent directory was writable but not readable. The first command f
 - A permanent error of the last `fsync` ends the job with `commit_unknown`.
 - A storage operation of the coordinator that fails or hangs for 15 minutes ends its job, as a task's outage does. The job keeps its work. A pause of the coordinator does not count.
 
-Only a listing of the input for the seal may hang without limit, because no size predicts its duration. Its job can be [cancelled](bug-176-hung-mount-at-the-seal.md) or suspended. A job with `commit_unknown` cannot be cancelled, since its output may be visible, but it blocks no other job.
+Only a listing of the input for the seal may hang without limit, because no size predicts its duration. Its job can be [cancelled](bug-176-hung-mount-at-the-seal.md), and lets the other jobs run after 15 minutes. A job with `commit_unknown` cannot be cancelled, since its output may be visible, but it blocks no other job.
 
 A replaced leader that waited for the output's mount created a cancelled job's staging directory again (model tester "core2", find 16). No leader now creates one while its log is unwritable (`StagingDirectoryIsNotCreatedWhileTheLogIsUnwritable`).
 

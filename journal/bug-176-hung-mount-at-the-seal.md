@@ -16,10 +16,12 @@ Only an operation that had returned an error counted as a wait for storage. A jo
 
 `Context::get_storage_error` also reports any operation that has not ended after 30 s. The job then has a `blocked_reason` and can be suspended, and no reply waits for its cleanup.
 
+The seal's listing has no timeout, since a slow one would then never let its job finish. After 15 minutes its job ranks below all others until the listing ends, so it cannot hold the queue.
+
 ## Cost
 
 A listing that is merely slow shows as blocked after 30 s, and a cleanup that takes longer continues after the reply.
 
 ## Tests
 
-`OutputCommitTest.HungCheckDoesNotDelayAJobWithAHigherPriority` depends on the same report. The original script passes.
+`OutputCommitTest.HungCheckDoesNotDelayAJobWithAHigherPriority` depends on the same report. `InputSealTest.HungListingLetsQueuedJobsRunUntilItEnds` found the job still running without the rank. The original script passes.

@@ -216,6 +216,13 @@ bool Context::has_output_operation(const std::string& job_id) const {
   return state != output_states_.end() && (state->second.in_flight || state->second.result);
 }
 
+bool Context::has_overdue_listing(const std::string& job_id) const {
+  const auto state = output_states_.find(job_id);
+  return state != output_states_.end() && state->second.in_flight &&
+         state->second.kind == OutputOperation::Kind::kListInput &&
+         now_ - state->second.start_time > kPolicy.storage_outage_timeout;
+}
+
 Status Context::make_overdue_error(const OutputState& state) const {
   return make_error(StatusCode::kUnavailable, "{} has not ended after seconds={}",
                     state.kind == OutputOperation::Kind::kListInput ? "the listing of the input"

@@ -71,6 +71,8 @@ class Context {
   void handle_output_result(const std::string& job_id, OutputResult result);
   // Whether an operation of the job is in flight, or its result has not been polled.
   bool has_output_operation(const std::string& job_id) const;
+  // Whether the job's kListInput has been in flight for kPolicy.storage_outage_timeout.
+  bool has_overdue_listing(const std::string& job_id) const;
 
   // Whether a client has submitted or awaited a job in this epoch.
   bool has_client() const { return has_client_; }

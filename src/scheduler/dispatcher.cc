@@ -231,6 +231,7 @@ void Dispatcher::handle_tick() {
     handle_health_changed(change);
   }
   ++cluster_.capacity_version;  // Retry delays and penalties expire.
+  may_be_outranked_ = true;     // A listing becomes overdue, or ends.
   if (execution_) execution_->handle_tick();
   for (auto& [batch_id, pending] : batches_) pending.batch->get_tasks().handle_tick();
 }
@@ -311,7 +312,10 @@ bool Dispatcher::try_suspend_job() {
   if (is_committing || !std::exchange(may_be_outranked_, false) || !registry_.is_outranked(job)) {
     return false;
   }
-  context_.record_event(job, "job_suspended", "a job with a higher priority runs first");
+  context_.record_event(job, "job_suspended",
+                        context_.has_overdue_listing(job.job_id())
+                            ? "other jobs run until the listing of its input ends"
+                            : "a job with a higher priority runs first");
   queue_job(job);
   return true;
 }

@@ -195,6 +195,31 @@ TEST_F(InputSealTest, ListingThatFailsNeverSeals) {
   EXPECT_EQ(get_job().mapped_splits_size(), 3);
 }
 
+TEST_F(InputSealTest, HungListingLetsQueuedJobsRunUntilItEnds) {
+  add_queued_job(/*priority=*/-1);
+  start_maps(3);
+  ASSERT_EQ(operation->kind, Kind::kListInput);
+  std::optional<OutputOperation> listing = std::exchange(operation, std::nullopt);
+  run_for(kPolicy.storage_outage_timeout - std::chrono::seconds(1));
+  EXPECT_EQ(get_job().state(), proto::RUNNING);
+  run_for(std::chrono::seconds(2));
+  ASSERT_EQ(get_job().state(), proto::QUEUED);
+  EXPECT_EQ(operation->job.job_id(), "queued");
+  EXPECT_EQ(stored_runs.size(), 3);
+
+  operation = std::move(listing);
+  answer_listing({file_0, file_1});
+  run_for(kPolicy.tick_interval);
+  EXPECT_EQ(get_job().state(), proto::RUNNING);
+}
+
+TEST_F(InputSealTest, SlowListingOfTheOnlyJobHasNoTimeout) {
+  start_maps(3);
+  run_for(2 * kPolicy.storage_outage_timeout);
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().phase(), proto::COMMIT);
+}
+
 TEST_F(InputSealTest, RefusedListingRemovesNothing) {
   start_maps(3);
   answer_listing({file_0}, absl::InvalidArgumentError("broken link"));

@@ -23,12 +23,15 @@ JobRegistry::JobRegistry(Context& context, Cluster& cluster)
   }
 }
 
+std::pair<bool, int32_t> JobRegistry::get_rank(const proto::JobRecord& job) const {
+  return {!context_.has_overdue_listing(job.job_id()), job.request().priority()};
+}
+
 const proto::JobRecord* JobRegistry::find_next_job() const {
   const proto::JobRecord* next = nullptr;
   for (const proto::JobRecord& job : context_.get_state().jobs()) {
     if (job.state() == proto::RUNNING) return &job;
-    if (job.state() == proto::QUEUED &&
-        (next == nullptr || job.request().priority() > next->request().priority())) {
+    if (job.state() == proto::QUEUED && (next == nullptr || get_rank(job) > get_rank(*next))) {
       next = &job;
     }
   }
@@ -37,7 +40,7 @@ const proto::JobRecord* JobRegistry::find_next_job() const {
 
 bool JobRegistry::is_outranked(const proto::JobRecord& job) const {
   return std::ranges::any_of(context_.get_state().jobs(), [&](const proto::JobRecord& other) {
-    return other.state() == proto::QUEUED && other.request().priority() > job.request().priority();
+    return other.state() == proto::QUEUED && get_rank(other) > get_rank(job);
   });
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "scheduler/cluster/cluster.h"
 #include "scheduler/jobs/staging_cleanup.h"
@@ -18,9 +19,9 @@ class JobRegistry {
  public:
   JobRegistry(Context& context, Cluster& cluster);
 
-  // Returns the running job, or else the first queued one of the highest priority, or null.
+  // Returns the running job, or else the first queued one of the highest rank, or null.
   const proto::JobRecord* find_next_job() const;
-  // Whether a queued job has a higher priority than `job`.
+  // Whether a queued job has a higher rank than `job`.
   bool is_outranked(const proto::JobRecord& job) const;
   const proto::JobRecord& create_job(proto::JobRecord job);
   void set_job_state(const proto::JobRecord& job, proto::StateChange change);
@@ -51,6 +52,8 @@ class JobRegistry {
   void fill_pending_end(const proto::JobRecord& job, proto::JobStatus& status) const;
 
  private:
+  // Orders jobs by priority. One with an overdue listing, which has no timeout, follows all others.
+  std::pair<bool, int32_t> get_rank(const proto::JobRecord& job) const;
   // A job before an end that a restart would take back.
   struct PendingEnd {
     std::string job_id;
