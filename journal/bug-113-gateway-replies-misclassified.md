@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: Behind an S3 gateway that refuses listings and answers for an absent key with a status other than 403 or 404, `read` warns of a late output that does not exist, and the Python reader fails. A gateway's page with status 200 and an ETag counts as damage. Let the gateway pass listings and the store's errors on.
+Known issue: Behind an S3 gateway that refuses listings and answers for an absent key with a status other than 403 or 404, `read` warns of a late output that does not exist, and the Python reader fails. Let the gateway pass listings and the store's errors on.
 
 Found by the model testers "clients" (find 11) and "storage" (find 15), on 2b3457f.
 
@@ -27,9 +27,9 @@ The model tester "input3" (find 3) got a warning of a late output that did not e
 
 At first any error counted as absence. The model tester "repairs3" (find 4) showed that with a denied listing, a 503 of over 30 s then made a merge lack a late output silently. The bare 404 now has a status payload, and only it, the store's 404 and a 403 count. `test_error_for_a_guessed_late_output_does_not_count_as_absence` failed before; it uses status 400, and only the tester's script covers the 503. With a refused listing, a gateway that has lost its backend for 30 s still looks like an absent late output.
 
-Its finds 7 to 9: behind that gateway every Python read failed; Python did not repeat a truncated listing; and a gateway's page with status 200 in place of a range counted as damage. Python now repeats both. The program reports such a page as an outage, which a job retries and `read` does not. The three tests in `test_s3_clients.py` failed before.
+Its finds 7 to 9: behind that gateway every Python read failed; Python did not repeat a truncated listing; and a gateway's page with status 200 in place of a range counted as damage. Python now repeats both, and [bug 187](bug-187-gateway-page-confirms-commit.md) has the rule for such pages. The three tests in `test_s3_clients.py` failed before.
 
-The model tester "review2" found two remainders, which are not attempted. Behind a gateway that refuses listings and answers for an absent key with 400, 405 or 410, `read` warns of a late output that does not exist, and Python fails (find 6, a regression). A gateway's page with an ETag still counts as damage (find 7). `test_gateway_that_refuses_absent_keys_invents_no_late_output` is an expected failure for the first.
+The model tester "review2" found a remainder, which is not attempted. Behind a gateway that refuses listings and answers for an absent key with 400, 405 or 410, `read` warns of a late output that does not exist, and Python fails (find 6, a regression). `test_gateway_that_refuses_absent_keys_invents_no_late_output` is an expected failure for it.
 
 ## Cost
 

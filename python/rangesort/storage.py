@@ -100,12 +100,14 @@ class S3Directory:
             key = {"Bucket": self._bucket, "Key": self._prefix + path}
             try:
                 with self._translate_errors(path):
-                    return client.head_object(**key)["ContentLength"]
+                    reply = client.head_object(**key)
             except Gateway404Error:
                 # The reply to a HEAD has no error code, and some stores send no request id.
                 with contextlib.suppress(UnsupportedRequestError), self._translate_errors(path):
                     client.get_object(**key, Range="bytes=0-0")["Body"].close()
                 raise
+            self._check_object_reply(path, reply)
+            return reply["ContentLength"]
 
         return self._retry_request(path, request_size)
 
@@ -124,9 +126,7 @@ class S3Directory:
             except (BotoCoreError, HTTPError) as error:
                 reply["Body"].close()
                 raise TransientError(f"{message}: {error}") from error
-            if "ETag" not in reply and "ContentRange" not in reply:
-                raise TransientError(f"url={self.url}/{path}: the reply has no ETag, as from a "
-                                     "gateway")
+            self._check_object_reply(path, reply)
             # The range is shorter than requested if the object is.
             bounds = re.match(r"bytes (\d+)-(\d+)/", reply.get("ContentRange", ""))
             expected_bytes = int(bounds[2]) - int(bounds[1]) + 1 if bounds else size_bytes
@@ -147,6 +147,14 @@ class S3Directory:
         return [entry["Key"][len(self._prefix):] for page in self._list_pages(path_prefix)
                 for entry in page.get("Contents", ())
                 if entry["Size"] > 0 or not entry["Key"].endswith("/")]
+
+    def _check_object_reply(self, path: str, reply: dict[str, Any]) -> None:
+        """Raises TransientError for a gateway's own page with status 200."""
+        metadata = reply["ResponseMetadata"]
+        if (metadata["HTTPStatusCode"] == 200 and "x-amz-request-id" not in metadata["HTTPHeaders"]
+                and ("ETag" not in reply or reply.get("ContentType", "").startswith("text/html"))):
+            raise TransientError(f"url={self.url}/{path}: the reply has no request id, and HTML "
+                                 "or no ETag, as from a gateway")
 
     def _list_pages(self, path_prefix: str, is_optional: bool = False,
                     **options: str) -> list[dict[str, Any]]:
@@ -242,8 +250,9 @@ def _select_error_type(error: Any) -> type[OSError]:
     if not isinstance(error, exceptions.ClientError):
         is_transient = isinstance(error, (exceptions.ConnectionError, exceptions.HTTPClientError,
                                           exceptions.IncompleteReadError))
-        return TransientError if is_transient and not isinstance(
-            error, exceptions.SSLError) else OSError
+        # botocore has one type for an invalid certificate and an interrupted handshake.
+        is_permanent = isinstance(error, exceptions.SSLError) and "EOF" not in str(error)
+        return TransientError if is_transient and not is_permanent else OSError
     http_status, code = _get_http_status(error), error.response.get("Error", {}).get("Code")
     if http_status == 403:
         return PermissionError

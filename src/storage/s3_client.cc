@@ -96,6 +96,15 @@ bool is_gateway_404(const S3Response& response) {
          response.http.get_header("x-amz-request-id").empty();
 }
 
+// A gateway may answer any request with its own page and status 200. A store's reply to a request
+// for an object has a request id, or else an ETag and no HTML.
+bool is_gateway_page(const S3Request& request, const HttpClientResponse& response) {
+  if (response.status_code != 200 || !response.get_header("x-amz-request-id").empty()) return false;
+  const bool has_html = response.get_header("content-type").starts_with("text/html") &&
+                        response.get_header("content-length") != "0";
+  return has_html || (request.http.method != "DELETE" && response.get_header("etag").empty());
+}
+
 // Returns the size of the range in `content_range`, which is "bytes FIRST-LAST/TOTAL".
 std::optional<uint64_t> parse_range_size(const std::string& content_range) {
   const std::vector<std::string> fields = absl::StrSplit(content_range, absl::ByAnyChar(" -/"));
@@ -223,6 +232,11 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   S3Response response{.http = *std::move(reply)};
   if (response.http.is_success()) pacer_.record_success();
   if (response.http.is_success() && request.result_element == nullptr) {
+    if (is_gateway_page(request, response.http)) {
+      return make_request_error(
+          StatusCode::kUnavailable,
+          "the reply has no request id, and HTML or no ETag, as from a gateway");
+    }
     RS_RETURN_IF_ERROR(check_body_size(request, response.http, timeout));
     return response;
   }

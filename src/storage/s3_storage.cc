@@ -233,10 +233,6 @@ Status S3Storage::get_range(const FileInfo& file, uint64_t offset, std::span<std
                 .response_buffer = {reinterpret_cast<char*>(buffer.data()), buffer.size()}},
        .url = file.url});
   if (!response.ok() && !absl::IsFailedPrecondition(response.status())) return response.status();
-  if (response.ok() && response->http.get_header("etag").empty()) {
-    return make_storage_error(StatusCode::kUnavailable, file.url,
-                              "the reply has no ETag, as from a gateway");
-  }
   // The reply is checked too, because some stores ignore If-Match or Range.
   if (!response.ok() || parse_version(response->http.get_header("etag")) != file.version) {
     return make_storage_error(StatusCode::kFailedPrecondition, file.url,

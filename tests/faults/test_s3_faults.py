@@ -253,7 +253,8 @@ def test_put_that_completes_after_cleanup_is_deleted(cluster, proxy, job):
 
 
 def test_store_that_ignores_conditions_is_refused(cluster, proxy, job):
-    proxy.add_rule(r"\nif-none-match: ", itertools.repeat(send_empty_success))
+    proxy.add_rule(r"\nif-none-match: ", itertools.repeat(
+        lambda request: request.send_reply(Reply(200, b"", {"etag": '"replaced"'}))))
     result = cluster.run_command("coordinator", "--state", cluster.state_url, "--listen",
                                  cluster.reserve_address(), expected_status=2)
     assert "If-None-Match" in result.stderr

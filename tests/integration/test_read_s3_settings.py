@@ -42,6 +42,25 @@ def test_empty_ca_bundle_does_not_disable_verification(cluster, minio_server, ur
     assert count_records(url) == 100
 
 
+def test_connection_that_closes_during_the_tls_handshake_is_retried(cluster, minio_server, url,
+                                                                    monkeypatch):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    monkeypatch.setenv("AWS_CA_BUNDLE", enable_tls(cluster, proxy, "127.0.0.1", "IP:127.0.0.1"))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", cluster.environment["AWS_ENDPOINT_URL"])
+    monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+    assert count_records(url) == 100
+
+    def close_after_client_hello():
+        del proxy.get_request  # Later connections are served.
+        with proxy.socket.accept()[0] as connection:
+            connection.recv(65536)
+        raise ConnectionAbortedError
+
+    proxy.get_request = close_after_client_hello
+    assert count_records(url) == 100
+    assert "get_request" not in vars(proxy)
+
+
 def test_proxy_variable_is_ignored(cluster, minio_server, url, monkeypatch):
     proxy = cluster.enter_context(S3Proxy(minio_server.address))
     for name in ("no_proxy", "NO_PROXY"):

@@ -221,14 +221,26 @@ def test_python_repeats_a_listing_that_ends_early(output_url, proxy):
     assert rule.match_count == 1
 
 
-def test_page_of_a_gateway_in_place_of_a_range_is_no_damage(cluster, output_url, proxy):
-    def add_page():
-        return proxy.add_rule(r"^GET \S*/part-\S*\.dat\s",
-                              [lambda request: request.send_reply(Reply(200, b"<html></html>"))])
+def make_page_action(headers):
+    return lambda request: request.send_reply(Reply(200, b"<html></html>", headers))
 
-    rule = add_page()
+
+@pytest.mark.parametrize("headers", [{}, {"etag": '"page"', "content-type": "text/html"}])
+@pytest.mark.parametrize("pattern", [r"^GET \S*/part-\S*\.dat\s", r"^GET \S*/_manifest\.json\s"])
+def test_page_of_a_gateway_in_place_of_a_file_is_retried(cluster, output_url, proxy, pattern,
+                                                         headers):
+    rule = proxy.add_rule(pattern, [make_page_action(headers)])
     assert read_with_python(output_url) == RECORD_COUNT
     assert rule.match_count == 1
-    add_page()
-    result = cluster.run_command("read", output_url, expected_status=None)
-    assert result.returncode != 0 and "as from a gateway" in result.stderr
+    rule = proxy.add_rule(pattern, [make_page_action(headers)])
+    cluster.run_command("verify", output_url)
+    assert rule.match_count == 1
+
+
+@pytest.mark.parametrize("pattern", [r"^GET \S*/_checksums-", r"^PUT \S*/_checksums-",
+                                     r"^PUT \S*/_inputs", r"^PUT \S*/_manifest\.json"])
+def test_page_of_a_gateway_confirms_no_file_of_the_commit(cluster, minio_server, pattern):
+    rule = insert_s3_proxy(cluster, minio_server).add_rule(pattern, [make_page_action({})])
+    job = publish_records(cluster, make_records(RECORD_COUNT))
+    assert rule.match_count == 1
+    cluster.run_command("verify", get_output_url(job))

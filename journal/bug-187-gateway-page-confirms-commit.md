@@ -1,0 +1,27 @@
+# Bug 187: a gateway's page with status 200 confirms a file of the commit
+
+State: fixed
+
+Found by the model tester "clients3" (find 2), on 6491d93. Release 1.2 has it too.
+
+## Symptom
+
+A gateway answered one request of the commit with its maintenance page. `submit` exited with status 0, and the output lacked its checksum file, its input list or its manifest.
+
+## Cause
+
+`S3Client::send_attempt` accepted any status 200 for a request without an XML result. The page thus confirmed a PUT, or showed that the file existed already. Only the read of a range required an ETag.
+
+## Fix
+
+One rule in the retry loop covers every request for an object, in the Python reader too. A reply with status 200 is the store's if it has `x-amz-request-id`, or else an ETag and no HTML. Any other is retried like an outage. A DELETE needs no ETag. The check for ranges is gone.
+
+Requiring the request id was rejected, since some stores send none. A page that has an ETag and another content type still passes; reading each file back would not help, because the page can answer that request too.
+
+## Cost
+
+No further request. On a store without request ids, an input object of type `text/html` counts as unavailable.
+
+## Tests
+
+In `tests/integration/test_s3_clients.py`, all cases of `test_page_of_a_gateway_confirms_no_file_of_the_commit` and `test_page_of_a_gateway_in_place_of_a_file_is_retried` fail on 6491d93. The original script passes. The store of `test_store_that_ignores_conditions_is_refused` now confirms its PUT with an ETag, as a real one does.
