@@ -1,25 +1,29 @@
 # Bug 186: a worker without scratch repeats maps that cannot succeed
 
-State: open
-
-Known issue: While a job's other workers are away, one with full scratch repeats maps that fail, so `reexecuted_bytes` can exceed the input. The output is correct; give that worker scratch, or stop it.
+State: fixed
 
 Found by the model that repaired the scratch fixes, as a rare failure of a fault test, on a240cc2. Release 1.2 has it too.
 
 ## Symptom
 
-`test_job_waits_for_restarting_holders_while_the_other_worker_is_full` failed once under load, with 34 MB repeated against a bound of 31.5 MB. If the holders return 1 s apart, it fails every time, also on 2b3457f.
+`test_job_waits_for_restarting_holders_while_the_other_worker_is_full` failed once under load, with 34 MB repeated against a bound of 31.5 MB. If the holders returned 1 s apart, it failed every time, also on 2b3457f.
 
 ## Cause
 
-While both holders are away, the full worker gets two maps at a time, and each fails three times before the shortage is reported: 18 MB of the input's 24 MB. The holder that returns first then reruns the other's maps.
+While both holders were away, the full worker got two maps at a time, and each failed three times before the shortage was reported: 18 MB of the input's 24 MB. It then went on for as long as the shortage lasted. The holder that returned first reran the other's maps.
 
 ## Fix
 
-Not attempted. One failure on a worker that reports too little scratch could be final.
+`MapStage::is_known_full` (`src/scheduler/jobs/map_stage.cc`) applies to a worker whose last map found no space, and that reports less than a run. It gets one map at a time. Once a map has failed everywhere, it gets none until it reports more space, or 30 s have passed. That last try fails the job, or continues it.
 
-The model tester "review2" found the first form of that expected failure weaker than the fault test; it now keeps the other assertions, and a ceiling of 1.75 times the input.
+Rejected: making the first failure final. Two maps can fail each other for space that suffices for one, and `sort` fails at once on a final failure. Also rejected: giving no map to a worker that reports less than a run, since runs may compress.
+
+## Cost
+
+If a worker that cannot run the maps joins during a shortage, the job can fail up to 30 s later than before. A disk that reports free space but refuses writes, as under a quota, is still tried every 3.2 s.
 
 ## Tests
 
-The fault test's outcome depended on the order of the two restarts. It now pauses the coordinator until both holders have started, with its bounds unchanged. The other order is an expected failure with the same bound, in `tests/known_bugs/test_known_full_worker.py`.
+The fault test has the bounds of 2b3457f, and runs with the holders returning together and in both orders. With the smaller holder first, it repeated 34 MB before the fix. For a while it paused the coordinator until both had started, which the model tester "review2" found weaker.
+
+`FullWorkerTest` in `src/scheduler/capacity_test.cc` covers the wait, the last try, and new space.

@@ -31,6 +31,43 @@ void set_map_failure(Scenario& scenario, std::optional<Failure::Cause> cause) {
   for (ScenarioWorker& worker : scenario.workers) worker.map_failure = cause;
 }
 
+// Worker 0 is full, and is the only one that can rerun the maps of worker 1.
+void run_to_scratch_shortage(Scenario& scenario) {
+  scenario.workers[0].heartbeat.set_scratch_free_bytes(1000);
+  scenario.workers[0].map_failure = Failure::SCRATCH_FULL;
+  scenario.run_for(1s);
+  scenario.kill_worker(1);
+  scenario.run_for(25s);
+  ASSERT_THAT(scenario.get_status().blocked_reason(), HasSubstr("SCRATCH_FULL"));
+  ASSERT_EQ(scenario.count_map_reruns(), 4);
+}
+
+TEST(FullWorkerTest, TriesOnceMoreBeforeTheJobFails) {
+  Scenario scenario(2);
+  run_to_scratch_shortage(scenario);
+  scenario.run_for(7s);
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
+  EXPECT_EQ(scenario.count_map_reruns(), 5);
+}
+
+TEST(FullWorkerTest, GetsMapsAsSoonAsItHasMoreSpace) {
+  Scenario scenario(2);
+  run_to_scratch_shortage(scenario);
+  scenario.workers[0].heartbeat.set_scratch_free_bytes(2000);
+  scenario.workers[0].map_failure.reset();
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.get_worker_status(0).run_count(), 4);
+}
+
+TEST(FullWorkerTest, JobContinuesIfTheLastTrySucceeds) {
+  Scenario scenario(2);
+  run_to_scratch_shortage(scenario);
+  scenario.workers[0].map_failure.reset();
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.get_worker_status(0).run_count(), 4);
+  EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+}
+
 TEST(HungWorkerTest, TaskDoesNotWaitForItsSlots) {
   Scenario scenario(2);
   block_first_worker(scenario);

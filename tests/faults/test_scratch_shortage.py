@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from support.checker import check_output
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.namespace import Namespace
@@ -39,7 +41,8 @@ def test_pause_does_not_fail_a_job_without_scratch_for_extra_runs(cluster):
     check_within_budget(gated.run_to_success())
 
 
-def test_job_waits_for_restarting_holders_while_the_other_worker_is_full(cluster):
+@pytest.mark.parametrize("order", ["together", "smaller_first", "larger_first"])
+def test_job_waits_for_restarting_holders_while_the_other_worker_is_full(cluster, order):
     gated = create_incompressible_job(cluster)
     holders = gated.add_workers(2)
     run_to_reduce_phase(gated)
@@ -52,13 +55,13 @@ def test_job_waits_for_restarting_holders_while_the_other_worker_is_full(cluster
         holder.kill()
     status = gated.wait_for_status(lambda status: status["blocked_reason"])
     assert "scratch" in status["blocked_reason"]
-    # Both return at once. tests/known_bugs/test_known_full_worker.py has the other order.
-    cluster.coordinators[0].pause()
-    for holder in holders:
-        holder.start(gated.faults)
-    for holder in holders:
-        wait_until(lambda: holder.read_log().count("worker_started") == 2, "the holder starts")
-    cluster.coordinators[0].resume()
+    first, second = sorted(holders, key=lambda holder: holder.count_faults("map.start"),
+                           reverse=order == "larger_first")
+    first.start(gated.faults)
+    if order != "together":
+        wait_until(lambda: first.count_faults("map.start") >= sum(map_counts),
+                   "the first holder reruns the maps of the second")
+    second.start(gated.faults)
     status = gated.run_to_success()
     assert gated.list_events("runs_adopted")
     # At worst, the holder that returns first reruns the maps of the other.

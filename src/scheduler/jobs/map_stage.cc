@@ -84,6 +84,9 @@ TaskSet::Policy MapStage::create_policy() {
                 const bool is_rerun = job_.job.mapped_splits().contains(entry.split.id());
                 job_.statistics.record_start(attempt, is_rerun, is_backup);
                 if (is_rerun || is_backup) attempt.repeated_bytes = entry.size_bytes;
+                if (insufficient_free_bytes_.contains(attempt.worker_index)) {
+                  record_insufficient_scratch(attempt.worker_index);
+                }
               },
           .try_charge_budget =
               [this](uint32_t index, bool is_trial) {
@@ -164,13 +167,14 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const Health& health = job_.cluster.health.get_health(worker.index);
   // The new run would be lost from the start, and its map would run again.
   if (health.runs == Availability::kLost) return Rating::kSuspended;
+  const uint64_t running_count = std::ranges::count_if(
+      job_.cluster.attempts.get_attempts_on(worker.index),
+      [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
+  if (is_known_full(worker, index, running_count > 0)) return Rating::kSuspended;
   if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker) ||
       job_.cluster.health.get_serving().is_probe_hung(worker.index)) {
     return Rating::kLastResort;
   }
-  const uint64_t running_count = std::ranges::count_if(
-      job_.cluster.attempts.get_attempts_on(worker.index),
-      [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
   const bool is_avoided = lacks_scratch ||
@@ -178,6 +182,24 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
                           (catalog_.get_entry(index).is_mapped &&
                            job_.cluster.health.is_host_degraded(worker.host_index));
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
+}
+
+// A run may compress, so only a failure shows that a worker is full. It then tries one map at a
+// time. Once a map fits nowhere, it tries again only with more space, or before the job fails.
+bool MapStage::is_known_full(const Worker& worker, uint32_t index, bool has_running_map) const {
+  const auto insufficient = insufficient_free_bytes_.find(worker.index);
+  const uint64_t free_bytes = worker.heartbeat.scratch_free_bytes();
+  if (insufficient == insufficient_free_bytes_.end() || free_bytes >= get_run_bytes(index)) {
+    return false;
+  }
+  return has_running_map ||
+         (free_bytes <= insufficient->second && job_.context.get_now() < scratch_retry_time_);
+}
+
+void MapStage::record_insufficient_scratch(WorkerIndex index) {
+  const Worker& worker = job_.cluster.workers.get_worker(index);
+  uint64_t& free_bytes = insufficient_free_bytes_[index];
+  free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
 }
 
 void MapStage::update_compression() {
@@ -221,6 +243,7 @@ void MapStage::check_arena_sizes() {
 void MapStage::clear_shortage() {
   job_.shortage.clear();
   scratch_timer_.stop_timer();
+  scratch_retry_time_ = {};
 }
 
 void MapStage::handle_worker_joined(Worker& worker) {
@@ -337,6 +360,12 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     host_indexes.insert(worker.host_index);
     task_states_[index].reference_urls = catalog_.select_reference_urls(index, failure.path());
     if (is_first || (host_indexes.size() < 2 && has_other_host(index))) return false;
+  }
+  if (cause == Failure::SCRATCH_FULL) {
+    record_insufficient_scratch(worker.index);
+    if (is_final && job_.context.get_now() >= scratch_retry_time_) {
+      scratch_retry_time_ = job_.context.get_now() + kPolicy.shortage_timeout;
+    }
   }
   if (!is_final) return false;
   const std::vector<RunName>& missing_names = task_states_[index].missing_names;

@@ -31,6 +31,7 @@ class MapStage final : public Stage {
   std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
   void handle_success(const Attempt& attempt, const proto::TaskResult& /*result*/) override {
     inherited_rerun_indexes_.erase(attempt.identity.index());
+    insufficient_free_bytes_.erase(attempt.worker_index);
   }
   bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                       bool is_final) override;
@@ -79,6 +80,8 @@ class MapStage final : public Stage {
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;
   uint64_t get_run_bytes(uint32_t index) const;
+  bool is_known_full(const Worker& worker, uint32_t index, bool has_running_map) const;
+  void record_insufficient_scratch(WorkerIndex index);
   void update_compression();
   void handle_result(const Worker& worker, const proto::TaskResult& result);
   bool has_other_host(uint32_t index) const;
@@ -103,6 +106,10 @@ class MapStage final : public Stage {
   std::set<uint32_t> inherited_rerun_indexes_;
   ShortageTimer arena_timer_;
   ShortageTimer scratch_timer_;
+  // For each worker whose last map failed for lack of scratch, the most that it has since reported
+  // free at the start or the end of a map.
+  std::map<WorkerIndex, uint64_t> insufficient_free_bytes_;
+  Instant scratch_retry_time_;  // Set while a map fits nowhere.
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.
