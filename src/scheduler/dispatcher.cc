@@ -237,6 +237,14 @@ void Dispatcher::handle_tick() {
 }
 
 void Dispatcher::dispatch_work() {
+  // A batch precedes the job until it has an equal share of the attempts.
+  for (auto& [batch_id, pending] : batches_) {
+    TaskSet& tasks = pending.batch->get_tasks();
+    if (tasks.get_running_count() * (batches_.size() + 1) <=
+        cluster_.attempts.get_attempt_count()) {
+      tasks.assign_tasks();
+    }
+  }
   advance_jobs();
   registry_.maintain_jobs();
   for (auto entry = batches_.begin(); entry != batches_.end();) {

@@ -58,6 +58,7 @@ class AttemptTable {
   // The reference stays valid until delete_group.
   const Group& get_group(GroupId group_id) const { return groups_.at(group_id); }
   const AttemptList& get_attempts_on(WorkerIndex worker_index) const;
+  size_t get_attempt_count() const { return attempts_.size(); }
   bool has_attempt(const std::string& attempt_id) const { return attempts_.contains(attempt_id); }
   // Whether the attempt is aborted or stalled, and has neither ended nor progressed within
   // progress_timeout. It may keep its slot indefinitely, as in a system call on a hung disk.

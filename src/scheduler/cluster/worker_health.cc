@@ -211,6 +211,8 @@ void WorkerHealth::record_failure(WorkerIndex index, proto::TaskKind kind,
   }
   history.retry_time = now + std::min(delay, kPolicy.max_retry_delay);
   history.last_error = failure.message();
+  if (failure.cause() != proto::TaskFailure::STORAGE_UNAVAILABLE)
+    ++history.non_outage_failure_count;
   // Only this worker may be cut off from storage, so the next attempt prefers another one.
   if (history.consecutive_failure_count >= kPolicy.max_consecutive_failures ||
       failure.cause() == proto::TaskFailure::STORAGE_UNAVAILABLE) {

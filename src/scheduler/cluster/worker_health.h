@@ -44,6 +44,7 @@ struct Health {
 struct TaskHistory {
   bool has_succeeded = false;
   uint32_t consecutive_failure_count = 0;
+  uint32_t non_outage_failure_count = 0;  // Those of them that are not STORAGE_UNAVAILABLE.
   Instant retry_time;
   Instant avoided_until;
   std::string last_error;

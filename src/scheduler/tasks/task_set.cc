@@ -470,7 +470,7 @@ bool TaskSet::needs_attempt_on_other_host(uint32_t task_index) const {
 }
 
 // Returns true if every worker has failed or hangs at this task, or has failed at each of its last
-// tasks. A suspect worker still counts, because it may only be paused.
+// tasks other than by an outage. A suspect worker still counts, because it may only be paused.
 bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
   const TaskFailures& failures = failures_.at(task_index);
   const AttemptTable::AttemptList& attempts = get_attempts(task_index);
@@ -482,7 +482,7 @@ bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
            return !can_take_tasks(worker) || lacks_arena(worker, task_index) ||
                   failures.workers.contains(worker.index) || is_hung_on(worker, task_index) ||
                   cluster_.health.get_history(worker.index, policy_.kind)
-                          .consecutive_failure_count >= kPolicy.max_consecutive_failures ||
+                          .non_outage_failure_count >= kPolicy.max_consecutive_failures ||
                   policy_.rate_worker(worker, task_index) == Rating::kUnable;
          });
 }

@@ -73,6 +73,7 @@ class TaskSet {
   // Whether the task is required, and has no attempt that is neither stalled nor lost.
   bool needs_required_attempt(uint32_t task_index) const;
   bool is_awaiting_backup(uint32_t task_index) const { return backup_queue_.contains(task_index); }
+  size_t get_running_count() const { return attempts_.size(); }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
   // Returns the sum of the progress fractions of the running tasks, each times its weight.

@@ -281,6 +281,22 @@ TEST(FailureTest, FailedScratchOnTheOtherWorkersWaitsForOneThatRestarts) {
   }
 }
 
+TEST(FailureTest, WorkerThatFailedOnlyDuringAnOutageStillGetsTheTasksOfAFailedDisk) {
+  for (const bool does_outage_end : {true, false}) {
+    Scenario scenario(2, 8);
+    scenario.workers[0].map_failure = Failure::SCRATCH_FAILED;
+    scenario.workers[1].map_failure = Failure::STORAGE_UNAVAILABLE;
+    for (uint32_t run_id = 0; run_id < 16; ++run_id) scenario.lose_run(run_id);
+    scenario.run_for(5s);
+    if (does_outage_end) {
+      scenario.workers[1].map_failure.reset();
+      scenario.workers[1].map_duration = 40s;
+    }
+    scenario.run_for(does_outage_end ? 5min : 20min);
+    EXPECT_EQ(scenario.get_status().error().code(), does_outage_end ? "" : "storage_unavailable");
+  }
+}
+
 TEST(FailureTest, UnreadableInputIsNotRetriedWhileADepartedWorkerMayReturn) {
   Scenario scenario(2);
   scenario.workers[0].map_failure = Failure::INPUT_UNREADABLE;
