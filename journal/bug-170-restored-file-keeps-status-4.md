@@ -1,8 +1,8 @@
 # Bug 170: a prepared file that is removed and restored leaves status 4
 
-State: partly fixed
+State: open
 
-Known issue: If a prepared file is missing at night and restored later, a repeat sorts it into a late output and exits with 0, but readers still warn of `removed_sources`; check that the late output holds each such file, or sort the night again.
+Known issue: If a prepared file is missing at night and restored later, a repeat sorts it into a late output, but still exits with 4, and readers warn of `removed_sources`; check that the late output holds all of each such file, or sort the night again.
 
 Found by the model tester "core" (find 4), on 2b3457f.
 
@@ -16,7 +16,7 @@ Each record is in one output, but every repeat exits with 4.
 
 ## Fix
 
-A removed file that a later listing finds again counts as a late file, so the status has no warning, and the check for late files decides. The manifest is immutable. Readers would have to subtract the sources of late outputs, as they do for late files, which was not attempted.
+1d242f7 counted a removed file as late once a listing found its URL again. The model tester "operator3" (find 1, on 6491d93) showed that an empty or cut file under that name then gave status 0 with records missing, so that was undone. A manifest has only the URL of a removed file, which cannot tell a whole restoration from a partial one.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## Tests
 
-`test_night_is_complete_once_its_restored_file_is_sorted` in `tests/integration/test_nightly_stopped_jobs.py` got status 4 before the fix. `test_read_does_not_warn_of_a_restored_file_that_a_late_output_holds` is the expected failure.
+`test_night_stays_incomplete_if_its_removed_file_is_restored_in_part` in `tests/integration/test_nightly_stopped_jobs.py` got status 0 with the undone fix. `test_night_is_complete_once_its_restored_file_is_sorted` in `tests/known_bugs/test_known_storage.py` is the expected failure.

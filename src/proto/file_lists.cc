@@ -41,12 +41,7 @@ FileLists get_file_lists(const JobRecord& job, const std::string& own_warning) {
   *lists.mutable_late_file_details() = job.late_file_details();
   *lists.mutable_changed_files() = job.changed_files();
   *lists.mutable_omitted_files() = job.provenance().bad_files();
-  // A removed file that has returned is a late file.
-  const absl::flat_hash_set<std::string_view> late_urls(job.late_files().begin(),
-                                                        job.late_files().end());
-  for (const SourceFile& source : job.provenance().removed_sources()) {
-    if (!late_urls.contains(source.url())) *lists.add_removed_sources() = source;
-  }
+  *lists.mutable_removed_sources() = job.provenance().removed_sources();
   lists.set_input_warning(own_warning);
   add_file_lists(job.provenance().inherited_lists(), lists);
   Provenance removals;

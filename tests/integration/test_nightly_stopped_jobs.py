@@ -106,16 +106,14 @@ def test_prepared_job_is_kept_while_its_files_are_missing(cluster, storage):
     assert [job["state"] for job in cluster.run_client("status")["jobs"]] == ["prepared"]
 
 
-def test_night_is_complete_once_its_restored_file_is_sorted(cluster, storage):
+def test_night_stays_incomplete_if_its_removed_file_is_restored_in_part(cluster, storage):
     cluster.start(1)
     nights = Nights(cluster)
     nights.deliver_file(DAY, "a.dat")
-    content = nights.deliver_file(DAY, "b.dat").tobytes()
+    records = nights.deliver_file(DAY, "b.dat")
     nights.sort_day(DAY, "--prepare")
     storage.delete_file(f"scans/{DAY}/b.dat")
-    for _ in range(2):
-        nights.sort_day(DAY, expected_status=4)
-    storage.write_file(f"scans/{DAY}/b.dat", content)
-    for _ in range(2):
-        nights.sort_day(DAY)
-    nights.check_outputs()
+    nights.sort_day(DAY, expected_status=4)
+    for record_count in (0, 100):
+        storage.write_file(f"scans/{DAY}/b.dat", records[:record_count].tobytes())
+        assert "removed_sources" in nights.sort_day(DAY, expected_status=4).stderr

@@ -64,13 +64,14 @@ def test_night_is_complete_once_its_misfiled_file_is_sorted_in_its_own_night(clu
 
 
 @mark_known_bug(170)
-def test_read_does_not_warn_of_a_restored_file_that_a_late_output_holds(cluster, storage):
+def test_night_is_complete_once_its_restored_file_is_sorted(cluster, storage):
     nights, content = prepare_night_and_remove_file(cluster)
     nights.sort_day("2027-03-01", expected_status=4)
     storage.write_file("scans/2027-03-01/b.dat", content)
-    nights.sort_day("2027-03-01")
+    result = nights.sort_day("2027-03-01", expected_status=(0, 4))
     nights.check_outputs()
     with expect_bug():
+        assert result.returncode == 0
         assert list_warnings(cluster, *nights.list_output_urls()) == []
 
 
