@@ -22,6 +22,14 @@ import rangesort
 PLAIN_TEXT = re.compile(rb"(?!0[xX])[0-9A-Za-z][0-9A-Za-z :_./-]*")
 
 
+def remove_padding(parcel_id: bytes | int) -> bytes | int:
+    """Depots may pad one text with spaces, NUL bytes, or both in that order."""
+    if isinstance(parcel_id, int):
+        return parcel_id
+    text = parcel_id.rstrip(b" ")  # NumPy has removed the final NUL bytes.
+    return text if PLAIN_TEXT.fullmatch(text) else parcel_id
+
+
 def count_scans(output: rangesort.SortedOutput,
                 shard: tuple[int, int]) -> Iterator[tuple[bytes | int, int]]:
     """Yields each parcel id of `shard` with its scan count. No other shard has these parcels."""
@@ -31,7 +39,8 @@ def count_scans(output: rangesort.SortedOutput,
         parcel_ids = scans[id_field]
         starts = np.flatnonzero(np.append(True, parcel_ids[1:] != parcel_ids[:-1]))
         counts = np.diff(starts, append=len(scans))
-        for parcel_id, count in zip(parcel_ids[starts].tolist(), counts.tolist()):
+        for stored_id, count in zip(parcel_ids[starts].tolist(), counts.tolist()):
+            parcel_id = remove_padding(stored_id)
             # The last parcel of an array may continue in the next array.
             if parcel_id != current_id and scan_count > 0:
                 yield current_id, scan_count

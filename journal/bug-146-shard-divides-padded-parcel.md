@@ -20,13 +20,15 @@ It stays if another value lies between the two, which takes a control byte in an
 
 The sort order is unchanged: the parcel's scans are in time order within each padding.
 
-The model tester "readers" (find 7) showed that a blank id was exempt. It is now a text like any other. `examples/total_scans.py` compares raw ids, and still writes a row for each padding.
+The model tester "readers" (find 7) showed that a blank id was exempt. It is now a text like any other.
 
 The model tester "clients2" (find 10, on e733443) divided an id that has spaces and then a NUL byte, as `snprintf` writes it. A boundary now steps back over every mixture of the two paddings. `test_shard_does_not_divide_a_parcel_with_spaces_and_then_nul_bytes` failed before.
 
+The model tester "clients3" (find 5, on 6491d93) showed that `--key` missed such an id, and that `examples/total_scans.py` wrote a row for each padding. Each padding byte is now a part of the key pattern, with two alternatives, and the example removes final spaces from a text id. Removing any mixture there failed an existing test, whose ids end with a binary counter. `test_key_matches_every_mixture_of_paddings` and `test_example_writes_one_row_for_a_parcel_with_several_paddings` failed before.
+
 ## Cost
 
-For a `bytes` field, one key read for each boundary, and two or three more searches in each output, mostly in cached blocks.
+For a `bytes` field, one key read for each boundary, and two or three more searches in each output, mostly in cached blocks. A short key takes four searches for each padding byte, among the records that have matched so far.
 
 ## Tests
 

@@ -125,7 +125,7 @@ class RecordLayout:
         return keys.view(f"S{len(self._key_offsets)}").ravel()
 
     def encode_key_pattern(self, key: Key, is_prefix: bool) -> KeyPattern:
-        """A short value is padded with NUL bytes and with spaces, except the last of a prefix."""
+        """Each padding byte of a short value is NUL or a space. A prefix has none at its end."""
         values = key if isinstance(key, tuple) else (key,)
         if len(values) > len(self.fields):
             raise ValueError(f"key={key!r} has more values than field_count={len(self.fields)}")
@@ -133,8 +133,9 @@ class RecordLayout:
             raise ValueError(f"key={key!r} is empty")
         pattern = []
         for index, (field, value) in enumerate(zip(self.fields, values)):
-            length = 0 if is_prefix and index + 1 == len(values) else field.length
-            pattern.append(list(dict.fromkeys(
-                field.normalize_value(field.encode_value(value).ljust(length, fill))
-                for fill in (b"\0", b" "))))
+            stored = field.encode_value(value)
+            pattern.append([field.normalize_value(stored)])
+            if not is_prefix or index + 1 < len(values):
+                pattern += [[field.normalize_value(fill) for fill in (b"\0", b" ")]] * (
+                    field.length - len(stored))
         return pattern

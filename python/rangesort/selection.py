@@ -110,16 +110,16 @@ def _explain_reversed_bounds(layout: RecordLayout, from_key: bytes, to_key: byte
 
 
 def _find_matches(output: OutputFiles, condition: KeyCondition, positions: range,
-                  field_index: int = 0, prefix: bytes = b"") -> Iterator[range]:
+                  part_index: int = 0, prefix: bytes = b"") -> Iterator[range]:
     """Yields the parts of `positions` that `condition` selects. Their keys start with `prefix`,
-    which matches the fields before `field_index`. A value that matches no alternative of its field
-    is compared with the first, which is padded with NUL bytes."""
-    if not positions or field_index == len(condition.pattern):
+    which matches the parts before `part_index`. A value that matches no alternative of its part
+    is compared with the first, which is a NUL byte in padding."""
+    if not positions or part_index == len(condition.pattern):
         if condition.selects_equal:
             yield positions
         return
-    values = condition.pattern[field_index]
-    needs_upper_bound = (field_index + 1 < len(condition.pattern)
+    values = condition.pattern[part_index]
+    needs_upper_bound = (part_index + 1 < len(condition.pattern)
                          or condition.selects_equal != condition.selects_later)
     for value in sorted(values):
         begin = output.find_lower_bound(prefix + value, positions)
@@ -129,7 +129,7 @@ def _find_matches(output: OutputFiles, condition: KeyCondition, positions: range
         if not needs_upper_bound:
             break
         equal = output.find_prefix(prefix + value, positions)
-        yield from _find_matches(output, condition, equal, field_index + 1, prefix + value)
+        yield from _find_matches(output, condition, equal, part_index + 1, prefix + value)
         positions = range(equal.stop, positions.stop)
     if condition.selects_later:
         yield positions

@@ -66,9 +66,9 @@ Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& select
 }
 
 // Appends the parts of `positions` that `condition` selects. Their keys start with `key_prefix`,
-// which matches the fields before `field_index`. A value that matches no alternative of its field
-// is compared with the first, which is padded with NUL bytes.
-Status append_matches(RecordLocator& locator, const KeyCondition& condition, size_t field_index,
+// which matches the parts before `part_index`. A value that matches no alternative of its part
+// is compared with the first, which is a NUL byte in padding.
+Status append_matches(RecordLocator& locator, const KeyCondition& condition, size_t part_index,
                       const std::string& key_prefix, RecordInterval positions,
                       std::vector<RecordInterval>& matches) {
   const auto append_until = [&](uint64_t end, bool is_selected) {
@@ -76,14 +76,14 @@ Status append_matches(RecordLocator& locator, const KeyCondition& condition, siz
     if (matches.empty() || matches.back().end != positions.begin) matches.push_back(positions);
     matches.back().end = end;
   };
-  if (positions.get_count() == 0 || field_index == condition.pattern.size()) {
+  if (positions.get_count() == 0 || part_index == condition.pattern.size()) {
     append_until(positions.end, condition.selects_equal);
     return absl::OkStatus();
   }
-  const std::string& first_value = condition.pattern[field_index].front();
-  const bool needs_upper_bound = field_index + 1 < condition.pattern.size() ||
+  const std::string& first_value = condition.pattern[part_index].front();
+  const bool needs_upper_bound = part_index + 1 < condition.pattern.size() ||
                                  condition.selects_equal != condition.selects_later;
-  std::vector<std::string> values = condition.pattern[field_index];
+  std::vector<std::string> values = condition.pattern[part_index];
   std::ranges::sort(values);
   for (const std::string& value : values) {
     const std::string prefix = key_prefix + value;
@@ -92,7 +92,7 @@ Status append_matches(RecordLocator& locator, const KeyCondition& condition, siz
     positions.begin = begin;
     if (!needs_upper_bound) break;
     RS_ASSIGN_OR_RETURN(positions.begin, locator.find_upper_bound(prefix, positions));
-    RS_RETURN_IF_ERROR(append_matches(locator, condition, field_index + 1, prefix,
+    RS_RETURN_IF_ERROR(append_matches(locator, condition, part_index + 1, prefix,
                                       {begin, positions.begin}, matches));
   }
   append_until(positions.end, condition.selects_later);

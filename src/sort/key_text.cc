@@ -151,19 +151,18 @@ std::string format_key(const RecordLayout& layout, std::string_view key) {
 Result<KeyPattern> parse_key_pattern(const RecordLayout& layout, std::string_view text,
                                      LastValue last_value) {
   RS_ASSIGN_OR_RETURN(const std::vector<std::string> values, split_values(layout, text));
-  KeyPattern pattern(values.size());
+  KeyPattern pattern;
   size_t key_offset = 0;
   for (size_t index = 0; index < values.size(); ++index) {
     const KeyField& field = layout.get_fields()[index];
     RS_ASSIGN_OR_RETURN(const std::string bytes, parse_value(field, values[index]));
     const bool is_prefix = last_value == LastValue::kPrefix && index + 1 == values.size();
-    const size_t padding_bytes = is_prefix ? 0 : field.length - bytes.size();
-    const auto add_padded_value = [&](char padding) {
-      pattern[index].push_back(
-          apply_xor_masks(layout, bytes + std::string(padding_bytes, padding), key_offset));
-    };
-    add_padded_value('\0');
-    if (padding_bytes > 0 && !has_hex_prefix(values[index])) add_padded_value(' ');
+    pattern.push_back({apply_xor_masks(layout, bytes, key_offset)});
+    for (size_t offset = bytes.size(); !is_prefix && offset < field.length; ++offset) {
+      pattern.push_back({apply_xor_masks(layout, std::string(1, '\0'), key_offset + offset)});
+      if (has_hex_prefix(values[index])) continue;
+      pattern.back().push_back(apply_xor_masks(layout, " ", key_offset + offset));
+    }
     key_offset += field.length;
   }
   return pattern;

@@ -33,14 +33,15 @@ std::vector<std::string> format_key_fields(const RecordLayout& layout, std::stri
 // Returns format_key_fields joined by commas.
 std::string format_key(const RecordLayout& layout, std::string_view key);
 
-// For each leading key field, the normalized values that match it.
+// For each consecutive part of a key, the normalized values that match it. A part is the value of a
+// field, or one byte of its padding.
 using KeyPattern = std::vector<std::vector<std::string>>;
 
 // What a short last value of type `bytes` stands for.
 enum class LastValue : uint8_t { kPadded, kPrefix };
 
-// Parses comma-separated field values (text, decimal or 0x hex). Trailing fields may be omitted. A
-// short `bytes` value is padded first with NUL bytes and then, unless it is in hex, with spaces.
+// Parses comma-separated field values (text, decimal or 0x hex). Trailing fields may be omitted.
+// Each padding byte of a short `bytes` value is NUL or, unless the value is in hex, a space.
 // Returns kInvalidArgument naming the value.
 Result<KeyPattern> parse_key_pattern(const RecordLayout& layout, std::string_view text,
                                      LastValue last_value);

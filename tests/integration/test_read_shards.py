@@ -11,6 +11,7 @@ import rangesort
 from support.cluster import BINARY
 from support.outputs import get_output_url, publish_records
 from support.records import make_records, sort_records
+from test_billing import run_example
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -73,6 +74,25 @@ def test_shard_does_not_divide_a_parcel_with_spaces_and_then_nul_bytes(cluster, 
     shards = read_shards(cluster, [url], 7)
     assert b"".join(itertools.chain(*shards)) == sort_records(records, key).tobytes()
     assert sum(len({record[:20].rstrip(b" \0") for record in shard}) for shard in shards) == 15
+
+
+@pytest.mark.parametrize("key", ["0:20", "0:20:bytes:desc"])
+def test_key_matches_every_mixture_of_paddings(cluster, key):
+    ids = [b"JD1".ljust(20), b"JD1".ljust(20, b"\0"), b"JD1".ljust(19) + b"\0", b"JD1\0".ljust(20)]
+    other_ids = [b"JD".ljust(20), b"JD1 x".ljust(20), b"JD1\0\1".ljust(20), b"JD10".ljust(20)]
+    url = get_output_url(publish_records(cluster, make_id_records((ids + other_ids) * 3, 1), 3,
+                                         key=key))
+    records = list(rangesort.SortedOutput(url).read_records(key="JD1"))
+    assert cluster.run_command("read", url, "--key", "JD1").stdout == b"".join(records)
+    assert sorted(record[:20] for record in records) == sorted(ids * 3)
+
+
+def test_example_writes_one_row_for_a_parcel_with_several_paddings(cluster, tmp_path):
+    ids = [b"JD1".ljust(20), b"JD1".ljust(20, b"\0"), b"JD1 ".ljust(20, b"\0"),
+           b"\1".ljust(20)]
+    job = publish_records(cluster, make_id_records(ids, 1), 1)
+    assert run_example(cluster, job, tmp_path / "totals.csv", 2).returncode == 0
+    assert (tmp_path / "totals.csv").read_text().split()[1:] == [f"0x{ids[3].hex()},1", "JD1,3"]
 
 
 def test_value_between_two_paddings_is_in_one_shard(cluster):
