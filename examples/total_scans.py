@@ -34,7 +34,8 @@ def count_scans(output: rangesort.SortedOutput,
                 shard: tuple[int, int]) -> Iterator[tuple[bytes | int, int]]:
     """Yields each parcel id of `shard` with its scan count. No other shard has these parcels."""
     id_field = output.field_names[0]
-    current_id, scan_count = b"", 0
+    current_id: bytes | int = b""
+    scan_count = 0
     for scans in output.read_arrays(shard=shard):
         parcel_ids = scans[id_field]
         starts = np.flatnonzero(np.append(True, parcel_ids[1:] != parcel_ids[:-1]))
