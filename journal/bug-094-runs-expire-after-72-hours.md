@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A clock step of days deletes the work that a stopped job keeps, so its maps rerun. Correct the clock before starting coordinators and workers. On a shared `--scratch`, a cluster with a shorter `--retain-failed` expires the runs of another cluster's stopped workers. Give each cluster its own `--scratch`.
+Known issue: A clock step of days deletes the work that a stopped job keeps, so its maps rerun. Correct the clock before starting coordinators and workers.
 
 Found by the model testers "coordinator" (find 9), "operator" (find 18), "datapath" (find 11) and "design", on 2b3457f.
 
@@ -18,7 +18,7 @@ With `--retain-failed 168h`, a job that was continued after four days repeated e
 
 `Welcome` carries `--retain-failed`. A worker keeps unused runs for 24 hours longer than that, and for at least 72 hours. A restarted worker deletes none by age until a coordinator has answered, or it has run for 72 hours.
 
-The model tester "scratch3" found a remaining case in b16156e (find 7), which is not repaired. A worker applies its own coordinator's retention to every set in its subdirectory and in the unlocked ones. With 48h, it deleted the 96-hour-old runs of a stopped worker whose cluster had 168h, within seconds of its start. By its code, 1.2 deletes them in the hourly scan.
+The model tester "scratch3" found that with b16156e a worker applied its own retention to the subdirectories of another cluster (find 7). Each subdirectory now records its retention, and a worker stays with its cluster's (bug 136).
 
 Not attempted: clock steps. Both retentions must outlast restarts, so they use the wall clock.
 
@@ -30,4 +30,4 @@ A new field in the protocol. A worker that finds no coordinator keeps old runs f
 
 `test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. A worker's clock step is an expected failure in `tests/known_bugs/test_known_capacity.py`, emulated by older modification times.
 
-`test_cluster_with_a_shorter_retention_keeps_the_runs_of_another` in `tests/known_bugs/test_known_run_lifetime.py` is the expected failure for two clusters.
+`test_cluster_with_a_shorter_retention_keeps_the_runs_of_another` in `tests/faults/test_shared_scratch.py` found the runs deleted with b16156e. `KeepsFilesOfAnAbsentWorkerForItsOwnRetention` covers the hourly scan.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If two clusters share a `--scratch`, a restarted worker of one can take the other's runs, whose maps then rerun. Give each cluster its own directory.
+Known issue: If two clusters share a `--scratch`, a worker that is new to it, or has a new `--coordinator`, can take the runs of the other's stopped worker, whose maps then rerun. Start such a worker while the others run, or give each cluster its own directory.
 
 Found by the model tester "operations" (find 14), on 2b3457f.
 
@@ -16,20 +16,18 @@ The second worker came back with the drained worker's id. All its maps reran, an
 
 ## Fix
 
-A starting worker takes the lowest free subdirectory that has runs, or else the lowest free one. Workers of one cluster that restart together may exchange subdirectories, which loses no run. Those of different clusters keep their runs if they start in their original order, as in 1.2.
+Each subdirectory names the cluster that last locked it (`src/worker/scratch_identity.h`): the worker's `--coordinator`, or the directory of `cluster` or `sort`, whose port changes. A starting worker takes a free subdirectory of its cluster, first one with runs. Without one, it takes the lowest free one, as 1.2 does.
 
-The first fix, b16156e, took the subdirectory with the newest run. The model tester "scratch3" found that two clusters on one `--scratch` then exchanged subdirectories after a restart in the original order (find 1): both jobs reran every map, and the old runs outlived them.
+Two earlier rules failed. b16156e took the subdirectory with the newest run, and the model tester "scratch3" found that two clusters then exchanged subdirectories (find 1). a240cc2 took the lowest with runs, and the model tester "review2" found that an idle cluster's worker then took the other's runs (find 3). Both were regressions against 1.2.
 
-A starting worker can also take the subdirectory of another cluster's stopped worker, and then delete its runs (finds 6 and 7 of the same tester). Bugs 165 and 94 record those cases.
-
-The model tester "review2" (find 3) showed a regression that remains: if two clusters share a `--scratch`, the worker of an idle one takes the subdirectory that has the other's runs. A subdirectory does not name its cluster. `test_worker_of_an_idle_cluster_leaves_the_runs_of_another` is its expected failure.
+What remains is in 1.2 too. Rejected: never taking a subdirectory of another name. A worker cannot tell another cluster from its own at a new address, and would lose its runs whenever a standby is added. An id from the coordinator arrives only after the worker has named itself by its subdirectory, and changes with a lost state.
 
 ## Cost
 
-A worker lists all subdirectories at its start.
+A worker reads `worker_id` in all subdirectories at its start, and writes its own once for each session. After a change of `--coordinator`, or an upgrade, the first start behaves as in 1.2.
 
 ## Tests
 
-`test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_scratch` in `tests/faults/test_run_lifetime.py` had reruns before. The original script passes.
+`test_restarted_worker_keeps_its_runs_after_the_drain_of_one_with_the_same_scratch` in `tests/faults/test_run_lifetime.py` had reruns before. `test_workers_that_restart_in_their_original_order_keep_their_subdirectories` had exchanged worker ids with b16156e.
 
-`test_workers_that_restart_in_their_original_order_keep_their_subdirectories` in the same file had exchanged worker ids with the first fix.
+In `tests/faults/test_shared_scratch.py`, `test_worker_of_an_idle_cluster_leaves_the_runs_of_another` and `test_clusters_with_their_own_coordinators_keep_their_runs_in_any_order` had reruns with a240cc2. The testers' scripts pass. `test_new_worker_leaves_the_runs_of_another_cluster` is the expected failure.

@@ -233,7 +233,8 @@ void declare_worker(OptionSet& set, CommandOptions& options) {
                 options.worker.listen_address, validate_address);
   set.add_value({"--advertise", "HOST:PORT", "Address that other workers use (default: --listen)"},
                 options.worker.advertise_address, validate_address);
-  // Passed by `cluster` and `sort`; the empty group hides it from --help.
+  // Passed by `cluster` and `sort`; the empty group hides them from --help.
+  set.add_string({"--cluster-name", "NAME", ""}, options.worker.cluster_name)->group("");
   set.add_flag("--supervised", "", options.worker.is_supervised)->group("");
 }
 

@@ -183,19 +183,18 @@ Status LocalCluster::start_workers(const worker::WorkerOptions& options, uint32_
     add_argument(child, "--advertise", worker_advertise_address_);
     add_argument(child, "--memory", std::to_string(options.memory_bytes));
     add_argument(child, "--threads", std::to_string(options.thread_count));
+    // Unlike the coordinator's port, the directory is the same at each start.
+    add_argument(child, "--cluster-name", directory_);
     child.arguments.emplace_back("--supervised");
     child.nice_increment = compute_nice_increment(uint64_t{worker_count} * options.thread_count);
     children.push_back(std::move(child));
   }
-  // The log shows that an earlier start of this cluster had the worker. Another cluster may use the
-  // same --scratch.
-  for (uint32_t index = worker_count; worker_count > 0; ++index) {
-    RS_ASSIGN_OR_RETURN(const ChildOptions dropped,
-                        make_child("worker", fmt::format("worker-{}", index), options.secret_file));
-    if (::access(dropped.log_path.c_str(), F_OK) != 0) break;
-    for (const std::string& directory : scratch_directories) {
-      const std::string path = storage::join_url(directory, dropped.name);
-      if (worker::has_stored_runs(path))
+  // An earlier start may have had more workers.
+  for (const std::string& directory : scratch_directories) {
+    for (uint32_t index = worker_count; worker_count > 0; ++index) {
+      const std::string path = storage::join_url(directory, fmt::format("worker-{}", index));
+      if (::access(path.c_str(), F_OK) != 0) break;
+      if (worker::has_stored_runs(path, directory_))
         add_argument(children[index % worker_count], "--scratch", path);
     }
   }

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -43,7 +42,12 @@ struct OwnedFile {
   bool is_run = false;
   uint64_t run_set_id = 0;
   uint64_t run_name = 0;
+  std::optional<ScratchOwner> owner;  // Of its subdirectory; set only for an abandoned file.
 };
+
+bool is_of_cluster(const std::optional<ScratchOwner>& owner, uint64_t cluster_hash) {
+  return owner && owner->cluster_hash == cluster_hash;
+}
 
 std::vector<std::string> list_names(const std::string& directory_path, Status& first_error) {
   Result<std::vector<std::string>> names = storage::read_directory(directory_path);
@@ -100,15 +104,22 @@ std::vector<std::string> list_subdirectories(const std::string& root_path, Statu
   return paths;
 }
 
-// Returns the subdirectories that have runs, in ascending order of their index.
-std::vector<std::string> list_subdirectories_with_runs(const std::string& root_path) {
+bool has_runs(const std::string& directory_path) {
+  Status ignored_error;  // A run that is not found is recomputed.
+  return std::ranges::any_of(list_owned_files(directory_path, ignored_error), &OwnedFile::is_run);
+}
+
+// Returns first those with runs, and otherwise in ascending order of their index.
+std::vector<std::string> list_cluster_subdirectories(const std::string& root_path,
+                                                     uint64_t cluster_hash) {
   Status ignored_error;  // A run that is not found is recomputed.
   std::vector<std::string> paths = list_subdirectories(root_path, ignored_error);
   std::erase_if(paths, [&](const std::string& path) {
-    return std::ranges::none_of(list_owned_files(path, ignored_error), &OwnedFile::is_run);
+    return !is_of_cluster(read_scratch_owner(path), cluster_hash);
   });
   std::ranges::sort(paths, {},
                     [](const std::string& path) { return std::pair(path.size(), path); });
+  std::stable_partition(paths.begin(), paths.end(), has_runs);
   return paths;
 }
 
@@ -144,7 +155,9 @@ std::vector<OwnedFile> list_abandoned_files(const std::vector<std::string>& root
   for (const std::string& root_path : root_paths) {
     for (const std::string& path : list_subdirectories(root_path, first_error)) {
       if (!is_unlocked(path)) continue;
-      const std::vector<OwnedFile> files = list_owned_files(path, first_error);
+      std::vector<OwnedFile> files = list_owned_files(path, first_error);
+      const std::optional<ScratchOwner> owner = read_scratch_owner(path);
+      for (OwnedFile& file : files) file.owner = owner;
       // A worker may have started meanwhile, and have written some of them.
       if (files.empty() || !is_unlocked(path)) continue;
       abandoned_files.insert(abandoned_files.end(), files.begin(), files.end());
@@ -160,18 +173,6 @@ Status delete_abandoned_files_if(const std::vector<std::string>& root_paths,
   std::erase_if(files, std::not_fn(is_obsolete));
   first_error.Update(delete_files(files));
   return first_error;
-}
-
-// The host name and the path enter the id, so that a copy of a directory is another worker.
-Result<std::string> load_worker_id(const std::string& directory_path) {
-  const std::string path = storage::join_url(directory_path, "worker_id");
-  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
-  std::string seed = generate_random_id();
-  if (!read_fully(file.get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
-    RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(seed)), 0, path));
-  }
-  const std::string identity = fmt::format("{} {} {}", seed, get_host_name(), directory_path);
-  return fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
 }
 
 uint64_t get_available_bytes(const std::string& path) {
@@ -192,8 +193,9 @@ std::map<dev_t, uint64_t> get_available_bytes_by_device(const std::vector<std::s
 
 }  // namespace
 
-bool has_stored_runs(const std::string& root_path) {
-  return !list_subdirectories_with_runs(root_path).empty();
+bool has_stored_runs(const std::string& root_path, std::string_view cluster_name) {
+  return std::ranges::any_of(
+      list_cluster_subdirectories(root_path, hash_cluster_name(cluster_name)), has_runs);
 }
 
 ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, ScratchSpace& space)
@@ -229,20 +231,22 @@ Status ScratchFile::rename_to_run(uint64_t run_set_id, uint64_t run_name, uint64
 }
 
 Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::string>& root_paths,
-                                                         std::optional<uint64_t> limit_bytes) {
+                                                         std::optional<uint64_t> limit_bytes,
+                                                         std::string_view cluster_name) {
   std::unique_ptr<ScratchSpace> space(new ScratchSpace);
   const MutexLock lock(&space->mutex_);
   space->limit_bytes_ = limit_bytes.value_or(UINT64_MAX);
+  space->cluster_hash_ = hash_cluster_name(cluster_name);
   for (const std::string& text : root_paths) {
     RS_ASSIGN_OR_RETURN(const std::string root_path, storage::normalize_url(text));
     if (is_s3_url(root_path)) {
       return make_error(StatusCode::kInvalidArgument, "scratch={} must be a local directory", text);
     }
     space->root_paths_.push_back(root_path);
-    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_initial_subdirectory(root_path));
+    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), space->lock_subdirectory(root_path));
     storage::check_mount(root_path).IgnoreError();  // Makes the mount known.
   }
-  space->probe_path_ = storage::join_url(space->directories_.at(0).path, "worker_id");
+  space->probe_path_ = get_identity_path(space->directories_.at(0).path);
   RS_ASSIGN_OR_RETURN(space->worker_id_, load_worker_id(space->directories_.at(0).path));
   space->file_system_id_ = fmt::format("{} {}", get_host_name(), get_boot_id());
   for (const auto& [device, size_bytes] : get_available_bytes_by_device(space->root_paths_)) {
@@ -252,8 +256,24 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
   return space;
 }
 
+Result<ScratchSpace::LockedDirectory> ScratchSpace::take_subdirectory(std::string path,
+                                                                      FileDescriptor lock) const {
+  struct stat attributes {};
+  if (::fstat(lock.get(), &attributes) != 0) return make_errno_error(errno, "fstat", path);
+  // A disk may be full or read-only. Without an owner, its runs are kept for the default time.
+  if (run_retention_.count() > 0 || !is_of_cluster(read_scratch_owner(path), cluster_hash_)) {
+    write_scratch_owner(path, {cluster_hash_, run_retention_}).IgnoreError();
+  }
+  return LockedDirectory{std::move(path), std::move(lock), {attributes.st_dev, attributes.st_ino}};
+}
+
+// The first free subdirectory may have been this cluster's under another name.
 Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
-    const std::string& root_path) {
+    const std::string& root_path) const {
+  for (std::string& path : list_cluster_subdirectories(root_path, cluster_hash_)) {
+    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
+    if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
+  }
   std::error_code error;
   std::filesystem::create_directories(root_path, error);
   if (error) return make_errno_error(error.value(), "mkdir", root_path);
@@ -266,17 +286,17 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
     }
     RS_RETURN_IF_ERROR(check_path_owners(path));
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
-    if (lock.is_open()) return LockedDirectory{std::move(path), std::move(lock)};
+    if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
   }
 }
 
-Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_initial_subdirectory(
-    const std::string& root_path) {
-  for (std::string& path : list_subdirectories_with_runs(root_path)) {
-    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
-    if (lock.is_open()) return LockedDirectory{std::move(path), std::move(lock)};
+void ScratchSpace::set_run_retention(std::chrono::seconds retention) {
+  const MutexLock lock(&mutex_);
+  run_retention_ = retention;
+  for (const LockedDirectory& directory : directories_) {
+    if (!check_directory_path(directory.lock, directory.path).ok()) continue;
+    write_scratch_owner(directory.path, {cluster_hash_, retention}).IgnoreError();
   }
-  return lock_subdirectory(root_path);
 }
 
 std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
@@ -296,17 +316,17 @@ std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
 
 Status ScratchSpace::ensure_writable_directory(size_t index) {
   LockedDirectory& directory = directories_[index];
-  struct stat attributes {};
-  const Status location = check_directory_path(directory.lock, directory.path);
-  if (!location.ok()) {
+  struct stat found {};
+  const int error_number = ::stat(directory.path.c_str(), &found) == 0 ? 0 : errno;
+  if (error_number != 0 || std::pair(found.st_dev, found.st_ino) != directory.file_id) {
     // Runs beneath the mount point would fill another disk, and be hidden by the next mount.
-    Status cause = storage::explain_by_absent_mount(directory.path, location);
-    if (absl::IsUnavailable(cause)) return cause;
-  }
-  if (!location.ok() || ::fstat(directory.lock.get(), &attributes) != 0 ||
-      attributes.st_nlink == 0) {
+    Status cause = storage::explain_by_absent_mount(
+        directory.path,
+        make_errno_error(error_number == 0 ? ENOENT : error_number, "stat", directory.path));
+    // After any other error the subdirectory may still be there, and without its lock another
+    // worker would get the same id.
+    if (!absl::IsNotFound(cause)) return cause;
     RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));
-    if (index == 0) load_worker_id(directory.path).IgnoreError();  // For probe_disk.
   }
   // Other errors are left to the write, since access ignores the capabilities of the process.
   if (::access(directory.path.c_str(), W_OK) == 0 || errno != EROFS) return absl::OkStatus();
@@ -377,13 +397,17 @@ Status ScratchSpace::extend_file(ScratchFile& file, uint64_t size_bytes) {
 }
 
 Status ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
-  return delete_abandoned_files_if(
-      root_paths_, [&](const OwnedFile& file) { return file.modification_time < cutoff; });
+  const TimePoint now = std::chrono::system_clock::now();
+  return delete_abandoned_files_if(root_paths_, [&](const OwnedFile& file) {
+    return file.modification_time <
+           std::min(cutoff, now - file.owner.value_or(ScratchOwner()).run_retention);
+  });
 }
 
 Status ScratchSpace::delete_abandoned_runs(uint64_t run_set_id) const {
   return delete_abandoned_files_if(root_paths_, [&](const OwnedFile& file) {
-    return !file.is_run || file.run_set_id == run_set_id;
+    return is_of_cluster(file.owner, cluster_hash_) &&
+           (!file.is_run || file.run_set_id == run_set_id);
   });
 }
 
@@ -391,13 +415,15 @@ std::set<uint64_t> ScratchSpace::list_abandoned_run_set_ids() const {
   Status ignored_error;  // Runs that are not found expire by their age.
   std::set<uint64_t> run_set_ids;
   for (const OwnedFile& file : list_abandoned_files(root_paths_, ignored_error)) {
-    if (file.is_run) run_set_ids.insert(file.run_set_id);
+    if (file.is_run && is_of_cluster(file.owner, cluster_hash_))
+      run_set_ids.insert(file.run_set_id);
   }
   return run_set_ids;
 }
 
 Status ScratchSpace::delete_all_files() {
-  Status first_error = delete_abandoned_files(TimePoint::max());
+  Status first_error =
+      delete_abandoned_files_if(root_paths_, [](const OwnedFile&) { return true; });
   const MutexLock lock(&mutex_);
   for (const LockedDirectory& directory : directories_) {
     first_error.Update(check_directory_path(directory.lock, directory.path));

@@ -1,9 +1,12 @@
 // The scratch directories of one worker: locks, identity, placement of files and the size limit.
 //
-// A worker locks one subdirectory `rangesort-worker-N` of each scratch directory: the first free
-// one with runs, or else the first free one. It holds `worker_id`, unfinished files UNIQUE.tmp and
-// runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files with other names are never read or deleted.
+// A worker locks one subdirectory `rangesort-worker-N` of each scratch directory: a free one of its
+// cluster, first those with runs, or else the first free one. It holds `worker_id`, unfinished
+// files UNIQUE.tmp and runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files with other names are never read
+// or deleted.
 #pragma once
+
+#include <sys/types.h>
 
 #include <atomic>
 #include <chrono>
@@ -17,13 +20,14 @@
 #include "base/file_descriptor.h"
 #include "base/mutex.h"
 #include "base/status.h"
+#include "worker/scratch_identity.h"
 
 namespace rangesort::worker {
 
 class ScratchSpace;
 
-// Returns whether any worker's subdirectory of the scratch directory `root_path` has a run.
-bool has_stored_runs(const std::string& root_path);
+// Returns whether the cluster has a subdirectory with a run in the scratch directory `root_path`.
+bool has_stored_runs(const std::string& root_path, std::string_view cluster_name);
 
 // Owns a path in scratch and its share of the size limit. Destruction deletes the file, or leaves
 // that to ScratchSpace::retry_deletions.
@@ -65,7 +69,11 @@ class ScratchSpace {
 
   // Creates and locks the subdirectories. Requires: `root_paths` is not empty.
   static Result<std::unique_ptr<ScratchSpace>> open(const std::vector<std::string>& root_paths,
-                                                    std::optional<uint64_t> limit_bytes);
+                                                    std::optional<uint64_t> limit_bytes,
+                                                    std::string_view cluster_name = {});
+
+  // Records in the subdirectories for how long other workers must keep their runs.
+  void set_run_retention(std::chrono::seconds retention);
 
   // Equal after a restart on the same directory; different on an emptied or copied one.
   const std::string& get_worker_id() const { return worker_id_; }
@@ -92,14 +100,14 @@ class ScratchSpace {
   // would exceed the limit. Never waits.
   Status extend_file(ScratchFile& file, uint64_t size_bytes);
 
-  // Deletes files older than `cutoff` in the subdirectories that no worker has locked.
-  // Continues after an error, and returns the first one.
+  // In the subdirectories that no worker has locked, deletes files that are older than `cutoff` and
+  // than the retention recorded there. Continues after an error, and returns the first one.
   Status delete_abandoned_files(TimePoint cutoff) const;
 
-  // Likewise deletes the runs of one set, and the temporary files.
+  // In those of this cluster, deletes the runs of one set, and the temporary files.
   Status delete_abandoned_runs(uint64_t run_set_id) const;
 
-  // Returns the sets that have runs in those subdirectories.
+  // Returns the sets that have runs in those of this cluster.
   std::set<uint64_t> list_abandoned_run_set_ids() const;
 
   // Deletes the runs and temporary files of this worker, and all abandoned ones. Returns an error
@@ -125,19 +133,24 @@ class ScratchSpace {
   struct LockedDirectory {
     std::string path;
     FileDescriptor lock;
+    std::pair<dev_t, ino_t> file_id;
     bool is_writable = true;  // At the last check.
     std::chrono::steady_clock::time_point avoided_until{};
   };
 
   ScratchSpace() = default;
-  static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
-  static Result<LockedDirectory> lock_initial_subdirectory(const std::string& root_path);
+  // Requires: `lock` is the locked directory at `path`.
+  Result<LockedDirectory> take_subdirectory(std::string path, FileDescriptor lock) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Result<LockedDirectory> lock_subdirectory(const std::string& root_path) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Locks a new subdirectory if the present one was deleted or its disk was replaced.
   Status ensure_writable_directory(size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Result<size_t> choose_directory(uint64_t max_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::vector<std::string> root_paths_;
   uint64_t limit_bytes_ = 0;
+  uint64_t cluster_hash_ = 0;
   std::string worker_id_;
   std::string probe_path_;
   std::string file_system_id_;
@@ -147,6 +160,7 @@ class ScratchSpace {
   Mutex mutex_;  // Held during file system calls, so nothing that a heartbeat needs may take it.
   std::vector<LockedDirectory> directories_ ABSL_GUARDED_BY(mutex_);  // One for each root path.
   size_t next_directory_index_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::chrono::seconds run_retention_ ABSL_GUARDED_BY(mutex_){};
 
   Mutex undeleted_mutex_;  // Not held during file system calls.
   std::vector<std::string> undeleted_paths_ ABSL_GUARDED_BY(undeleted_mutex_);

@@ -138,6 +138,21 @@ TEST_F(ScratchSpaceTest, DeletesOnlyExpiredFilesOfAbsentWorkers) {
   EXPECT_FALSE(fs::exists(path));
 }
 
+TEST_F(ScratchSpaceTest, KeepsFilesOfAnAbsentWorkerForItsOwnRetention) {
+  const auto space = open_space();
+  ScratchSpace::open({root_}, {}, "other").value()->set_run_retention(hours(192));
+  // It restarts, but finds no coordinator.
+  ASSERT_TRUE(ScratchSpace::open({root_}, {}, "other").ok());
+  const fs::path path =
+      root_ / "rangesort-worker-1/0000000000000007-0000000000000003-0123456789abcdef.run";
+  write_text_file(path);
+  for (const int age_hours : {96, 200}) {
+    fs::last_write_time(path, fs::file_time_type::clock::now() - hours(age_hours));
+    EXPECT_TRUE(space->delete_abandoned_files(system_clock::now() - hours(72)).ok());
+    EXPECT_EQ(fs::exists(path), age_hours < 192);
+  }
+}
+
 class RunStoreTest : public ScratchSpaceTest {
  protected:
   RunStoreTest() {

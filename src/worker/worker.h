@@ -17,6 +17,8 @@ struct WorkerOptions {
   std::string secret_file;            // Empty: RANGESORT_SECRET_FILE, or the loopback default.
   // Created if absent. Workers may share a directory: each locks a numbered subdirectory.
   std::vector<std::string> scratch_directories;
+  // Tells its subdirectories from those of other clusters. Empty: coordinator_addresses.
+  std::string cluster_name;
   std::optional<uint64_t> scratch_limit_bytes;  // Summed over scratch_directories.
   uint64_t memory_bytes = 256 * kMiB;
   uint32_t thread_count = 1;

@@ -135,7 +135,9 @@ Status WorkerService::create_components() {
                                     [this] { runs_->get_read_cache().apply_limits(); });
   };
   RS_ASSIGN_OR_RETURN(
-      scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
+      scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes,
+                                   options_.cluster_name.empty() ? options_.coordinator_addresses
+                                                                 : options_.cluster_name));
   abandoned_run_set_ids_ = scratch_->list_abandoned_run_set_ids();
   runs_ = std::make_unique<RunStore>(
       *scratch_, RunStore::Options{
@@ -253,6 +255,7 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
           kRetentionMargin +
           std::min<std::chrono::seconds>(
               std::chrono::seconds(message.welcome().retain_failed_ms() / 1000), kMaxRetention);
+      maintenance_thread_->post_work([this] { scratch_->set_run_retention(run_retention_); });
       break;
     case Message::kJobContext:
       return apply_context(message.job_context());

@@ -1,6 +1,7 @@
 """Runs stay as long as their job, and no longer, also in subdirectories that no worker uses."""
 
 import os
+import shutil
 import time
 
 import pytest
@@ -78,7 +79,8 @@ def test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job(
     assert foreign_path.exists()
 
 
-def test_cluster_with_fewer_workers_uses_and_deletes_the_runs_of_the_others(cluster):
+@pytest.mark.parametrize("has_logs", [True, False])
+def test_cluster_with_fewer_workers_uses_and_deletes_the_runs_of_the_others(cluster, has_logs):
     cluster.start_coordinator()
     directory = cluster.directory / "host"
 
@@ -96,6 +98,8 @@ def test_cluster_with_fewer_workers_uses_and_deletes_the_runs_of_the_others(clus
     host.terminate()
     wait_until(lambda: all(worker["state"] == "lost" for worker in cluster.list_workers()),
                "the workers leave")
+    if not has_logs:
+        shutil.rmtree(directory / "logs")
     start_host(1)
     assert cluster.run_job(job)["maps"]["reruns"] == 0
     check_output(job)

@@ -15,7 +15,9 @@ def create_random_job(cluster, record_count, **fields):
 
 
 def prepare_job(cluster, job):
-    assert cluster.run_client("submit", *job.get_options(), "--prepare")["state"] == "prepared"
+    status = cluster.run_client("submit", *job.get_options(), "--prepare")
+    assert status["state"] == "prepared"
+    return status
 
 
 def test_job_survives_one_failed_scratch_directory_of_four(cluster):

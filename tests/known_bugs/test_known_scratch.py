@@ -1,10 +1,9 @@
 """Open bugs: scratch space that a job cannot use."""
 
 from support.compressors import compress_gzip
-from support.known_bug import expect_bug, mark_known_bug
-from support.process import wait_until
+from support.known_bug import mark_known_bug
 from support.records import Job, make_random_records
-from test_known_capacity import KEY, check_success_without_shortage, create_random_job, prepare_job
+from test_known_capacity import KEY, check_success_without_shortage, create_random_job
 
 
 @mark_known_bug(161)
@@ -20,17 +19,3 @@ def test_runs_of_a_failed_urgent_job_do_not_fail_the_job_that_it_suspended(clust
     error = cluster.wait_for_job(urgent_id, expected_status=1)["error"]
     assert error["code"] == "record_count_mismatch"
     check_success_without_shortage(cluster, job)
-
-
-@mark_known_bug(165)
-def test_worker_that_joined_after_prepare_deletes_the_runs_of_a_lost_one(cluster):
-    directory = cluster.directory / "shared"
-    [lost_worker] = cluster.start(1, scratch_directory=directory)
-    job_id = prepare_job(cluster, create_random_job(cluster, 10_000))["job_id"]
-    [survivor] = cluster.start(1, scratch_directory=directory)
-    lost_worker.kill()
-    assert survivor.list_run_files()
-    cluster.run_client("cancel", job_id)
-    with expect_bug():
-        wait_until(lambda: not survivor.list_run_files(), "the lost runs are deleted",
-                   timeout_seconds=5)

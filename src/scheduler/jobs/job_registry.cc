@@ -192,7 +192,10 @@ void JobRegistry::release_job(const proto::JobRecord& job) {
   context_.run_when_durable([this, run_set_id = job.run_set_id()] {
     released_run_set_ids_.insert(run_set_id);
     for (const Worker& worker : cluster_.workers.get_workers()) {
-      if (worker.is_connected()) send_released_run_sets(cluster_.workers.get_worker(worker.index));
+      if (!worker.is_connected()) continue;
+      // It may share its scratch with a lost holder.
+      cluster_.workers.get_worker(worker.index).run_set_ids.insert(run_set_id);
+      send_released_run_sets(cluster_.workers.get_worker(worker.index));
     }
   });
 }

@@ -1,0 +1,68 @@
+#include "worker/scratch_identity.h"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <regex>
+
+#include "base/file_io.h"
+#include "base/random_id.h"
+#include "storage/url.h"
+#include "worker/process_info.h"
+
+namespace rangesort::worker {
+namespace {
+
+constexpr size_t kSeedBytes = 16;
+
+// Of one size, so that a single write replaces it.
+std::string format_owner(const ScratchOwner& owner) {
+  return fmt::format(" {:016x} {:010}\n", owner.cluster_hash, owner.run_retention.count());
+}
+
+}  // namespace
+
+uint64_t hash_cluster_name(std::string_view cluster_name) {
+  return XXH3_64bits(cluster_name.data(), cluster_name.size());
+}
+
+std::string get_identity_path(const std::string& directory_path) {
+  return storage::join_url(directory_path, "worker_id");
+}
+
+Result<std::string> load_worker_id(const std::string& directory_path) {
+  const std::string path = get_identity_path(directory_path);
+  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
+  std::string seed = generate_random_id();
+  RS_CHECK(seed.size() == kSeedBytes);
+  if (!read_fully(file.get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
+    RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(seed)), 0, path));
+  }
+  const std::string identity = fmt::format("{} {} {}", seed, get_host_name(), directory_path);
+  return fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
+}
+
+std::optional<ScratchOwner> read_scratch_owner(const std::string& directory_path) {
+  static const std::regex kOwnerPattern(" ([0-9a-f]{16}) ([0-3][0-9]{9})\n");
+  const std::string path = get_identity_path(directory_path);
+  const Result<FileDescriptor> file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  std::string text = format_owner({});
+  std::smatch match;
+  if (!file.ok() ||
+      !read_fully(file->get(), std::as_writable_bytes(std::span(text)), kSeedBytes, path).ok() ||
+      !std::regex_match(text, match, kOwnerPattern)) {
+    return std::nullopt;
+  }
+  return ScratchOwner{std::stoull(match[1], nullptr, 16),
+                      std::chrono::seconds(std::stoll(match[2]))};
+}
+
+Status write_scratch_owner(const std::string& directory_path, const ScratchOwner& owner) {
+  RS_RETURN_IF_ERROR(load_worker_id(directory_path).status());
+  const std::string path = get_identity_path(directory_path);
+  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_NOFOLLOW));
+  const std::string text = format_owner(owner);
+  return write_fully(file.get(), std::as_bytes(std::span(text)), kSeedBytes, path);
+}
+
+}  // namespace rangesort::worker
