@@ -154,7 +154,7 @@ Result<console::ExitStatus> run_wait(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));
   console::JobMonitor monitor(client);
-  RS_RETURN_IF_ERROR(monitor.attach_to_job(options.job_id));
+  RS_RETURN_IF_ERROR(monitor.attach_to_job(options.job_id, options.resumes_commit));
   client.retry_without_limit();
   return monitor.report_outcome(monitor.wait_for_end(), options.client.json, kDetachedMessage);
 }

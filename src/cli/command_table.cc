@@ -292,6 +292,8 @@ void declare_job_client(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_wait(OptionSet& set, CommandOptions& options) {
+  set.add_flag("--resume-commit", "Publish the job if it has failed with commit_unknown",
+               options.resumes_commit);
   declare_timeout(set, options);
   declare_connection_config(set, options);
   declare_job_client(set, options);

@@ -46,6 +46,7 @@ struct CommandOptions {
   bool dry_run = false;
   bool is_output_only = false;
   bool restart = false;
+  bool resumes_commit = false;
 };
 
 // sort_command.cc

@@ -22,9 +22,10 @@ Status JobMonitor::submit_job(const proto::JobRequest& request) {
   return update_job(submission_);
 }
 
-Status JobMonitor::attach_to_job(const std::string& job_id) {
+Status JobMonitor::attach_to_job(const std::string& job_id, bool resumes_commit) {
   proto::ClientRequest request;
   request.mutable_wait()->set_job_id(job_id);
+  request.mutable_wait()->set_resumes_commit(resumes_commit);
   return update_job(request);
 }
 

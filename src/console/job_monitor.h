@@ -20,7 +20,7 @@ class JobMonitor {
 
   // Both methods set get_job() on success.
   Status submit_job(const proto::JobRequest& request);
-  Status attach_to_job(const std::string& job_id);
+  Status attach_to_job(const std::string& job_id, bool resumes_commit);
 
   // Returns OK once the job has failed, is prepared, has ended and is cleaned up, or turns out not
   // to answer the submission. Submits the job again if it came from submit_job and a coordinator no

@@ -63,7 +63,7 @@ class Scheduler::Implementation {
       return make_error(StatusCode::kFailedPrecondition,
                         "job_id={} cannot be cancelled: its output {}", job.job_id(),
                         job.state() == proto::FAILED
-                            ? "may be committed; submit it again to publish it"
+                            ? "may be committed; `rangesort wait --resume-commit` publishes it"
                             : "is committed");
     }
     if (job.state() != proto::CANCELLED) dispatcher.end_job(job, proto::CANCELLED);
@@ -80,6 +80,17 @@ class Scheduler::Implementation {
     (*record.mutable_drained_incarnations())[worker_id] = worker->hello.incarnation();
     context.append_record(std::move(record));
     return {};
+  }
+
+  void add_waiter(RequestId request_id, const proto::JobRecord& job,
+                  const proto::ClientRequest::Wait& request) {
+    const Waiter waiter{job.job_id(), context.get_now() + Duration(request.timeout_ms())};
+    const auto add_entry = [this, request_id, waiter] { waiters[request_id] = waiter; };
+    if (!request.resumes_commit()) return add_entry();
+    if (job.state() == proto::FAILED && job.commit_decided() && !job.released()) {
+      dispatcher.queue_job(job);
+    }
+    context.run_when_durable(add_entry);  // The status shows the failure until then.
   }
 
   void answer_waiters() {
@@ -162,12 +173,12 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
       case Request::kListJobs:
         for (auto& status : get_job_statuses()) *effect.reply.add_jobs() = std::move(status);
         return true;
-      case Request::kWait:
-        RS_RETURN_IF_ERROR(self.find_durable_job(request.wait().job_id()).status());
+      case Request::kWait: {
+        RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.wait().job_id()));
         self.context.record_client();
-        self.waiters[request_id] = {request.wait().job_id(),
-                                    self.context.get_now() + Duration(request.wait().timeout_ms())};
+        self.add_waiter(request_id, *job, request.wait());
         return false;
+      }
       case Request::kEventsJobId: {
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.events_job_id()));
         *effect.reply.mutable_events() = self.registry.list_durable_events(*job);

@@ -305,8 +305,10 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   return make_error(StatusCode::kInvalidArgument,
                     "output={} is in use by job_id={}, which has other inputs, key or record size, "
                     "or other exclusions, header, terminator, compression or --duplicate-files: "
-                    "cancel that job or choose another output",
-                    request.output_url(), job.job_id());
+                    "{} or choose another output",
+                    request.output_url(), job.job_id(),
+                    job.commit_decided() ? "publish that job with `rangesort wait --resume-commit`"
+                                         : "cancel that job");
 }
 
 void JobAdmission::settle_published_job(const proto::JobRecord& job,
