@@ -29,6 +29,12 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
     head, slash, pattern = os.fspath(glob).rstrip("/").rpartition("/")
     parent = open_directory(head + slash or ".")
     staging_urls: dict[str, str] = {}  # By output name; empty without a POSIX staging directory.
+    # A job deletes its staging directory after it has published, so this order misses no output.
+    if not _is_s3_url(parent.url):
+        for name in parent.list_directories("."):
+            match = POSIX_STAGING_NAME.fullmatch(name)
+            if match and _matches_pattern(match[1], pattern):
+                staging_urls[match[1]] = _join_url(parent, name)
     for name in parent.list_directories(GLOB_CHARACTER.split(pattern)[0]):
         if _matches_pattern(name, pattern):
             staging_urls.setdefault(name, "")
@@ -36,11 +42,6 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
               and _has_file(parent, f"{name}/{MANIFEST_NAME}")):
             warnings.warn(f"output={_join_url(parent, name)} is left out: a glob skips names that "
                           "start with '_', so name it", OutputWarning, stacklevel=2)
-    if not _is_s3_url(parent.url):
-        for name in parent.list_directories("."):
-            match = POSIX_STAGING_NAME.fullmatch(name)
-            if match and _matches_pattern(match[1], pattern):
-                staging_urls[match[1]] = _join_url(parent, name)
     urls = []
     for name in sorted(staging_urls, key=os.fsencode):
         url = _join_url(parent, name)

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <set>
 
+#include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "storage/io_error_classifier.h"
 #include "storage/known_mounts.h"
@@ -132,12 +133,14 @@ Result<std::vector<DirectoryEntry>> read_directory_entries(
   RS_ASSIGN_OR_RETURN(const std::string real_path, normalize_url(path));
   std::vector<DirectoryEntry> entries;
   // An entry that vanishes may have been renamed or superseded, so the directory is read again.
+  // A hidden one, such as the staging directory of a new output, causes only the second read.
   for (int read_count = 0; read_count < kMaxDirectoryReadCount; ++read_count) {
     absl::flat_hash_set<std::string> visited_names;
     for (const DirectoryEntry& entry : entries) visited_names.insert(get_base_name(entry.file.url));
     Result<std::vector<std::string>> result = read_directory(path);
     RS_RETURN_IF_ERROR(classify_io_status({"readdir", path}, result.status()));
     std::vector<std::string> names = *std::move(result);
+    RS_RETURN_IF_ERROR(inject_fault("storage.after_readdir", path));
     RS_RETURN_IF_ERROR(check_mount(real_path));
     std::ranges::move(list_absent_mount_names(real_path), std::back_inserter(names));
     // The entries are then allocated in the order in which callers read them.
@@ -154,7 +157,7 @@ Result<std::vector<DirectoryEntry>> read_directory_entries(
     bool is_complete = true;
     std::erase_if(entries, [&](const DirectoryEntry& entry) {
       if (!absl::IsNotFound(entry.error)) return false;
-      is_complete = is_complete && is_hidden(get_base_name(entry.file.url));
+      is_complete = is_complete && read_count > 0 && is_hidden(get_base_name(entry.file.url));
       return true;
     });
     if (is_complete) return entries;

@@ -1,0 +1,49 @@
+"""A glob reads or names an output whose job commits during the listing."""
+
+import pytest
+
+import rangesort
+from rangesort.storage import PosixDirectory
+from support.inputs import InputTree
+
+
+@pytest.fixture
+def tree(cluster):
+    """Has the output sorted/01, and the prepared output sorted/02."""
+    cluster.start(1)
+    created = InputTree(cluster)
+    created.write_files("01/a.dat", "02/a.dat")
+    created.sort(["01"], "sorted/01", ["01/a.dat"])
+    created.submit(created.create_job(["02"], "sorted/02", options=["--prepare"]),
+                   expected_status=0)
+    return created
+
+
+def commit_second_output(tree):
+    tree.sort(["02"], "sorted/02", ["02/a.dat"])
+    assert sorted(path.name for path in (tree.storage.root / "sorted").iterdir()) == ["01", "02"]
+
+
+def test_program_lists_again_if_a_staging_directory_vanishes(cluster, tree):
+    gate = cluster.create_gate()
+    reader = cluster.start_process("read", tree.get_url("sorted/0*"), "--list-outputs",
+                                   faults=gate.make_rule("storage.after_readdir"))
+    reader.wait_for_fault("storage.after_readdir")
+    commit_second_output(tree)
+    gate.open()
+    assert reader.wait_for_exit() == 0
+    assert "sorted/02#" in reader.stdout_path.read_text()
+
+
+def test_python_lists_the_outputs_after_the_staging_directories(tree, monkeypatch):
+    list_directories = PosixDirectory.list_directories
+
+    def commit_after_listing(*arguments):
+        monkeypatch.undo()
+        names = list_directories(*arguments)
+        commit_second_output(tree)
+        return names
+
+    monkeypatch.setattr(PosixDirectory, "list_directories", commit_after_listing)
+    assert rangesort.find_outputs(tree.get_url("sorted/0*")) == [
+        tree.get_url("sorted/01"), tree.get_url("sorted/02")]
