@@ -107,6 +107,8 @@ class S3Directory:
                     client.get_object(**key, Range="bytes=0-0")["Body"].close()
                 raise
             self._check_object_reply(path, reply)
+            if "ContentLength" not in reply:
+                raise TransientError(f"url={self.url}/{path}: the reply has no Content-Length")
             return reply["ContentLength"]
 
         return self._retry_request(path, request_size)
@@ -150,6 +152,7 @@ class S3Directory:
 
     def _check_object_reply(self, path: str, reply: dict[str, Any]) -> None:
         """Raises TransientError for a gateway's own page with status 200."""
+        _replying_endpoint_urls.add(self._client.meta.endpoint_url)
         metadata = reply["ResponseMetadata"]
         if (metadata["HTTPStatusCode"] == 200 and "x-amz-request-id" not in metadata["HTTPHeaders"]
                 and ("ETag" not in reply or reply.get("ContentType", "").startswith("text/html"))):
@@ -168,6 +171,7 @@ class S3Directory:
                     return list(client.get_paginator("list_objects_v2").paginate(
                         Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
             except ResponseParserError as error:  # It quotes the body.
+                _replying_endpoint_urls.add(client.meta.endpoint_url)
                 is_html = "<html" in str(error).lower()
                 raise (UnsupportedRequestError if is_html else TransientError)(message) from None
             except Gateway404Error as error:

@@ -244,3 +244,20 @@ def test_page_of_a_gateway_confirms_no_file_of_the_commit(cluster, minio_server,
     job = publish_records(cluster, make_records(RECORD_COUNT))
     assert rule.match_count == 1
     cluster.run_command("verify", get_output_url(job))
+
+
+def test_python_repeats_its_first_request_if_the_listing_ends_early(output_url, proxy):
+    rule = proxy.add_rule("list-type=", [lambda request: request.send_reply(
+        Reply(200, b"<ListBucketResult><IsTrunc"))])
+    assert rangesort.find_outputs(output_url + "*") == [output_url]
+    assert rule.match_count == 1
+
+
+def test_python_repeats_a_head_whose_header_ends_early(output_url, proxy):
+    def send_partial_header(request):
+        request.wfile.write(b"HTTP/1.1 200 OK\r\nx-amz-request-id: 1\r\n")
+        request.close_connection = True
+
+    rule = proxy.add_rule("^HEAD ", [send_partial_header])
+    assert read_with_python(output_url) == RECORD_COUNT
+    assert rule.match_count == 1
