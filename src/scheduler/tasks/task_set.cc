@@ -441,9 +441,9 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
     if (has_succeeded) failures.workers_with_prior_success.insert(attempt.worker_index);
     if (failures.workers_with_prior_success.size() >= kPolicy.max_task_failures ||
         failures.workers.size() >= kPolicy.max_failed_workers) {
-      const bool may_be_host_fault = failure.cause() == Failure::OUTPUT_UNWRITABLE ||
-                                     policy_.kind == proto::DIGEST_TASK ||
-                                     policy_.kind == proto::VERIFY_TASK;
+      const bool may_be_host_fault =
+          failure.cause() == Failure::OUTPUT_UNWRITABLE || policy_.kind == proto::DIGEST_TASK ||
+          policy_.kind == proto::VERIFY_TASK || policy_.kind == proto::BATCH_TASK;
       return !may_be_host_fault || !needs_attempt_on_other_host(task_index);
     }
   }
