@@ -48,6 +48,7 @@ class LateFile:
     version: str = ""  # Empty if unknown.
     output_url: str = ""  # The earlier output that lacked it, if known.
     is_copy: bool = False  # It equals a source, so the output lacks no record of it.
+    job_id: str = ""  # Of output_url, if known.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -73,8 +74,8 @@ class Manifest:
     checksum_files: tuple[ChecksumFile, ...] = ()
     compression: str = "none"
     input_urls: tuple[str, ...] = ()
-    # For each of omitted_files, the earlier output that omitted it; empty if this one did.
-    omitting_outputs: tuple[str, ...] = ()
+    # For each of omitted_files, the URL and job id of the earlier output that omitted it, if any.
+    omitting_outputs: tuple[tuple[str, str], ...] = ()
     late_file_details: tuple[LateFile, ...] = ()  # Any number for each of late_files.
 
     @property
@@ -108,12 +109,12 @@ def read_manifest(directory: Directory) -> Manifest:
                 for entry in document.get("checksum_files", ())),
             compression=document.get("compression", "none"),
             input_urls=tuple(map(decode_url, document["input_urls"])),
-            omitting_outputs=tuple(decode_url(entry.get("output", ""))
+            omitting_outputs=tuple((decode_url(entry.get("output", "")), entry.get("job_id", ""))
                                    for entry in document.get("omitted_files", ())),
             late_file_details=tuple(
                 LateFile(decode_url(entry["url"]), entry["size_bytes"],
                          decode_url(entry["version"]), decode_url(entry["output"]),
-                         entry.get("is_copy", False))
+                         entry.get("is_copy", False), entry.get("job_id", ""))
                 for entry in document.get("late_file_details", ())))
         if manifest.compression != COMPRESSIONS.get(document["format_version"]):
             raise ValueError(f"compression={manifest.compression} contradicts format_version")

@@ -54,15 +54,24 @@ class _Holder:
             file for file in list_late_files(manifest)
             if (file.url, file.size_bytes, file.version) not in self._held_files
             and not self._holds_file(file.url, output, [output.output_url, *(
-                [file.output_url] if file.output_url else output.earlier_urls)], is_later))
+                [file.output_url] if file.output_url else output.earlier_urls)], is_later,
+                self._has_excluded_replacement(file.output_url, file.job_id)))
         late_urls = {file.url for file in late_files}
-        omissions = [(url, owner_url) for url, owner_url
+        omissions = [(url, owner) for url, owner
                      in zip(manifest.omitted_files, manifest.omitting_outputs)
-                     if not self._holds_file(url, output, [output.output_url, owner_url], is_later)]
+                     if not self._holds_file(url, output, [output.output_url, owner[0]], is_later,
+                                             self._has_excluded_replacement(*owner))]
         return dataclasses.replace(
             manifest, late_files=tuple(url for url in manifest.late_files if url in late_urls),
             late_file_details=late_files, omitted_files=tuple(url for url, _ in omissions),
-            omitting_outputs=tuple(owner_url for _, owner_url in omissions))
+            omitting_outputs=tuple(owner for _, owner in omissions))
+
+    def _has_excluded_replacement(self, output_url: str, job_id: str) -> bool:
+        """Whether this job found another job's output at `output_url` than that of `job_id`."""
+        exclusions = self._sources.exclusions
+        return (bool(job_id) and all(exclusion.job_id != job_id for exclusion in exclusions)
+                and any(output_url in _list_excluded_urls(self._sources, exclusion)
+                        for exclusion in exclusions if exclusion.job_id))
 
     def _is_later_job(self, output: OutputSources, manifest: Manifest) -> bool:
         """Clocks may step, so they decide only for jobs that have no record of each other."""
@@ -71,12 +80,11 @@ class _Holder:
             return True
         if any(exclusion.job_id == self._manifest.job_id for exclusion in output.exclusions):
             return False
-        is_replaced = any(output.output_url in _list_excluded_urls(self._sources, exclusion)
-                          for exclusion in exclusions if exclusion.job_id)
-        return not is_replaced and self._manifest.submit_time >= manifest.submit_time
+        return (not self._has_excluded_replacement(output.output_url, manifest.job_id)
+                and self._manifest.submit_time >= manifest.submit_time)
 
     def _holds_file(self, url: str, output: OutputSources, owner_urls: Sequence[str],
-                    is_later: bool) -> bool:
+                    is_later: bool, is_owner_replaced: bool) -> bool:
         """`owner_urls` are the outputs that may have been meant to hold `url`."""
         if is_later and url in self._output_urls:  # A merge lists an unfinished output as late.
             return True
@@ -87,6 +95,8 @@ class _Holder:
         if not is_later and (not output.earlier_urls
                              or any(file.url == url for file in output.files)):
             return False
+        if is_owner_replaced:
+            return is_later and any(_has_owner_date(url, owner) for owner in owner_urls)
         # An older output has an earlier file of that name, unless its job followed the owner's.
         if not is_later:
             return not self._predecessor_urls.isdisjoint(owner_urls)

@@ -27,11 +27,14 @@ proto::FileLists convert_to_lists(const output::OutputSources& sources,
     file.set_version(late.version);
     const bool is_own = late.output_url.empty() && sources.earlier_urls.empty();
     file.set_output_url(is_own ? output_url : late.output_url);
+    file.set_job_id(is_own ? manifest.job_id : late.job_id);
   }
   lists.mutable_changed_files()->Add(manifest.changed_files.begin(), manifest.changed_files.end());
   for (const output::OmittedFile& omitted : manifest.omitted_files) {
     proto::BadFile& file = *lists.add_omitted_files() = output::convert_to_bad_file(omitted);
-    if (file.output_url().empty()) file.set_output_url(output_url);
+    if (!file.output_url().empty()) continue;
+    file.set_output_url(output_url);
+    file.set_job_id(manifest.job_id);
   }
   proto::Provenance removals;
   for (const std::string& url : manifest.removed_sources) {
@@ -88,8 +91,8 @@ Status add_late_sources(const std::string& output_url, const ListedOutput& late,
                                              manifest.late_files.end());
   for (const proto::SourceFile& file : sources->files) {
     if (late_urls.insert(file.url()).second) manifest.late_files.push_back(file.url());
-    manifest.late_file_details.push_back(
-        {file.url(), proto::get_stored_bytes(file), file.version(), output_url});
+    manifest.late_file_details.push_back({file.url(), proto::get_stored_bytes(file), file.version(),
+                                          output_url, /*is_copy=*/false, manifest.job_id});
   }
   late_sources.push_back(*std::move(sources));
   return {};

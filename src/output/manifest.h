@@ -47,6 +47,7 @@ struct OmittedFile {
   std::string code;
   std::string message;
   std::string output_url;
+  std::string job_id;
 
   bool operator==(const OmittedFile&) const = default;
 };
@@ -60,6 +61,7 @@ struct LateFile {
   std::string version;
   std::string output_url;
   bool is_copy = false;
+  std::string job_id;
 
   bool operator==(const LateFile&) const = default;
 };

@@ -16,9 +16,9 @@ constexpr uint64_t kMaxRangeCount = 1'000'000;
 constexpr uint64_t kMaxUrlCount = 4'000'000;
 
 // Releases 1.1 and 1.2 refuse a manifest whose unknown members take 32 MiB, counting 128 bytes for
-// each value beside its text. An element of late_file_details has up to nine values.
+// each value beside its text. An element of late_file_details has up to ten values.
 constexpr size_t kMaxLateFileDetailBytes = 24 * kMiB;
-constexpr size_t kLateFileOverheadBytes = 1200;
+constexpr size_t kLateFileOverheadBytes = 1400;
 
 // The only version whose manifests have no checksum. Any other has lost it.
 constexpr std::string_view kUncheckedProgramVersion = "1.0.0";
@@ -70,7 +70,8 @@ OutputJson encode_late_file(const LateFile& file) {
           {"size_bytes", file.size_bytes},
           {"version", encode_bytes(file.version)},
           {"output", encode_bytes(file.output_url)},
-          {"is_copy", file.is_copy}};
+          {"is_copy", file.is_copy},
+          {"job_id", file.job_id}};
 }
 
 // Returns those of `files` that fit into kMaxLateFileDetailBytes. A URL keeps all of its entries or
@@ -89,8 +90,12 @@ std::vector<LateFile> limit_late_file_details(std::vector<LateFile> files) {
 }
 
 LateFile decode_late_file(const JsonField& file) {
-  return {file["url"].get_bytes(), file["size_bytes"].get_unsigned(), file["version"].get_bytes(),
-          file["output"].get_bytes(), file.get_optional("is_copy").get_boolean()};
+  return {file["url"].get_bytes(),
+          file["size_bytes"].get_unsigned(),
+          file["version"].get_bytes(),
+          file["output"].get_bytes(),
+          file.get_optional("is_copy").get_boolean(),
+          file.get_optional("job_id").get_string()};
 }
 
 void decode_scalars(const JsonField& root, Manifest& manifest) {
@@ -158,10 +163,11 @@ std::string serialize_manifest(const Manifest& manifest) {
   }
   write_urls("changed_files", manifest.changed_files, writer);
   writer.add_array("omitted_files", manifest.omitted_files.size(), [&](size_t index) -> OutputJson {
-    const auto& [url, code, message, output_url] = manifest.omitted_files[index];
+    const auto& [url, code, message, output_url, job_id] = manifest.omitted_files[index];
     OutputJson file = {
         {"url", encode_bytes(url)}, {"code", code}, {"message", encode_bytes(message)}};
     if (!output_url.empty()) file["output"] = encode_bytes(output_url);
+    if (!job_id.empty()) file["job_id"] = job_id;
     return file;
   });
   write_urls("removed_sources", manifest.removed_sources, writer);
@@ -187,9 +193,9 @@ Result<Manifest> parse_manifest(std::string_view content) {
        }},
       {"omitted_files", kMaxUrlCount,
        [&](const JsonField& file) {
-         manifest.omitted_files.push_back({file["url"].get_bytes(), file["code"].get_string(),
-                                           file["message"].get_bytes(),
-                                           file.get_optional("output").get_bytes()});
+         manifest.omitted_files.push_back(
+             {file["url"].get_bytes(), file["code"].get_string(), file["message"].get_bytes(),
+              file.get_optional("output").get_bytes(), file.get_optional("job_id").get_string()});
        }},
       {"late_file_details", kMaxUrlCount,
        [&](const JsonField& file) {

@@ -88,6 +88,17 @@ OwnedUrlSet list_predecessors(const OutputSources& other) {
   return urls;
 }
 
+// Whether the job of `other` found another job's output at `output_url` than that of `job_id`.
+bool has_excluded_replacement(const OutputSources& other, const std::string& output_url,
+                              const std::string& job_id) {
+  return !job_id.empty() &&
+         std::ranges::count(other.exclusions, job_id, &proto::Exclusion::job_id) == 0 &&
+         std::ranges::any_of(other.exclusions, [&](const auto& exclusion) {
+           return !exclusion.job_id().empty() &&
+                  std::ranges::count(list_excluded_urls(other, exclusion), output_url) > 0;
+         });
+}
+
 // Whether the job of `other` has followed that of `output`. Clocks may step, so they decide only
 // for jobs that have no record of each other.
 bool is_later_job(const OutputSources& other, const Manifest& other_manifest,
@@ -97,11 +108,8 @@ bool is_later_job(const OutputSources& other, const Manifest& other_manifest,
   };
   if (has_excluded(other, manifest.job_id)) return true;
   if (has_excluded(output, other_manifest.job_id)) return false;
-  const bool is_replaced = std::ranges::any_of(other.exclusions, [&](const auto& exclusion) {
-    return !exclusion.job_id().empty() &&
-           std::ranges::count(list_excluded_urls(other, exclusion), output.output_url) > 0;
-  });
-  return !is_replaced && other_manifest.submit_unix_ms >= manifest.submit_unix_ms;
+  return !has_excluded_replacement(other, output.output_url, manifest.job_id) &&
+         other_manifest.submit_unix_ms >= manifest.submit_unix_ms;
 }
 
 // Removes the late files whose versions are in `files`, and the late and omitted files for which
@@ -180,6 +188,9 @@ void remove_held_files(std::span<const OutputSources> sources, const FileVersion
           return false;
         }
         const std::vector<std::string> owner_urls = list_owners(output, file);
+        if (has_excluded_replacement(other, file.output_url, file.job_id)) {
+          return is_later && has_owner_date(url, owner_urls);
+        }
         // An older output has an earlier file of that name, unless its job followed the owner's.
         if (!is_later) {
           return std::ranges::any_of(owner_urls, [&](const std::string& owner_url) {

@@ -78,12 +78,13 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   const proto::FileLists lists = proto::get_file_lists(job, job.input_warning());
   manifest.late_files = {lists.late_files().begin(), lists.late_files().end()};
   for (const proto::LateFile& file : lists.late_file_details()) {
-    manifest.late_file_details.push_back(
-        {file.url(), file.size_bytes(), file.version(), file.output_url(), file.is_copy()});
+    manifest.late_file_details.push_back({file.url(), file.size_bytes(), file.version(),
+                                          file.output_url(), file.is_copy(), file.job_id()});
   }
   manifest.changed_files = {lists.changed_files().begin(), lists.changed_files().end()};
   for (const proto::BadFile& file : lists.omitted_files()) {
-    manifest.omitted_files.push_back({file.url(), file.code(), file.message(), file.output_url()});
+    manifest.omitted_files.push_back(
+        {file.url(), file.code(), file.message(), file.output_url(), file.job_id()});
   }
   for (const proto::SourceFile& file : lists.removed_sources()) {
     manifest.removed_sources.push_back(file.url());

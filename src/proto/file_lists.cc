@@ -27,8 +27,9 @@ void add_file_lists(const FileLists& other, FileLists& lists) {
   // Two nights may lack two files with one URL.
   add_new_entries(other.late_file_details(), *lists.mutable_late_file_details(),
                   &LateFile::SerializeAsString);
-  add_new_entries(other.omitted_files(), *lists.mutable_omitted_files(),
-                  [](const BadFile& file) { return file.url() + '\0' + file.output_url(); });
+  add_new_entries(other.omitted_files(), *lists.mutable_omitted_files(), [](const BadFile& file) {
+    return file.url() + '\0' + file.output_url() + '\0' + file.job_id();
+  });
   add_new_entries(other.removed_sources(), *lists.mutable_removed_sources(), &SourceFile::url);
   std::string& warning = *lists.mutable_input_warning();
   if (warning.find(other.input_warning()) != std::string::npos) return;

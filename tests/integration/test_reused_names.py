@@ -250,3 +250,29 @@ def test_merge_holds_a_late_file_that_it_reads_from_an_archive(tree):
     tree.write_files("other/b.dat")
     assert run_job(tree, ["night", "archive"], "month")["late_files"] == []
     assert run_job(tree, ["night", "other"], "mixed")["late_files"] == [tree.get_url("scans/b.dat")]
+
+
+def sort_next_night_at_same_urls(tree):
+    for path in ("night", "night-late-1", "inbox"):
+        if tree.storage.list_files(path):
+            tree.storage.delete_directory(path)
+    tree.write_files("inbox/a.dat")
+    run_job(tree, ["inbox"], "night")
+    tree.write_files("inbox/b.dat")
+    run_job(tree, ["inbox"], "night-late-1", "night")
+
+
+@pytest.mark.parametrize("member", ["omitted_files", "late_files"])
+def test_later_night_at_the_url_of_a_merged_night_does_not_hide_its_missing_file(tree, member):
+    tree.write_files("inbox/a.dat")
+    if member == "omitted_files":
+        tree.storage.write_file("inbox/b.dat", b"bad")
+    run_job(tree, ["inbox"], "night")
+    if member == "late_files":
+        tree.write_files("inbox/b.dat")
+        run_job(tree, ["inbox"], "night-late-1", "night")
+        tree.storage.delete_directory("inbox")
+    assert run_job(tree, ["night"], "archive")[member]
+    sort_next_night_at_same_urls(tree)
+    assert member in read_warnings(tree, "archive", "night", "night-late-1")
+    assert run_job(tree, ["archive", "night", "night-late-1"], "next-archive")[member]
