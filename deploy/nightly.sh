@@ -748,7 +748,11 @@ check_night() {
 # nights hold. A read of no records refuses it, and so does a dry run of their merge, which is slower
 # but accepts outputs with different keys. `keep` tells that refusal from others.
 check_overlap() {
-  local urls=() command arguments exit_status refusal
+  local urls=() command arguments exit_status refusal option given_options=("${late_options[@]}")
+  local late_options=() # For probe_input, without a second --duplicate-files.
+  for option in "${given_options[@]}"; do
+    [[ $option == --duplicate-files=* ]] || late_options+=("$option")
+  done
   add_output_urls "$1" "$2"
   ((${#urls[@]} > 1)) || return 0
   for command in read merge; do

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. A merge of a night lists a file as late that the night left to an `--exclude-sorted` output; do not sort it again. A plain repeat sorts a file that only an earlier repeat excluded, so pass that pattern each time. If a night's `--exclude-sorted` output is moved, and another job writes a file of the same night to its URL, the next night sorts the moved output's files again with status 0; give each such job its own URL. If two nights share an undated `--input` with a file, and the first one's output is deleted, other nights refuse the second one's late files (status 4); repeat the second night's command.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. A plain repeat sorts a file that only an earlier repeat excluded, so pass that pattern each time. If `OUTPUT_URL` and `INPUT_URL` share no date, a repeat does not notice that another job has reused its `--exclude-sorted` URL, and sorts the moved output's files again; give each such job its own URL.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -42,13 +42,20 @@ The model tester "nightly2" found, on 9fe86cf:
 - Find 6: the night's own commands sorted the files of its recorded `--exclude-sorted` output again. The coordinator now follows that record for every late job of the night, also in a list of 1.2.
 - Find 9: a moved `--exclude-sorted` output counted as deleted. The two cannot be told apart, so `--inherit-options` refuses the job if it has anything to sort. The night's own command then names the new URL, or sorts the files.
 - Find 8, open: a day with only excluded files counts as missed. Applying tonight's patterns there hid missed nights, which is worse. The message now names `--allow-empty`.
-- Find 11, open and not attempted: a merge does not know its nights' `--exclude-sorted` outputs.
+- Find 11: a merge listed a file as late that its night had left to an `--exclude-sorted` output.
 - Also open: a plain repeat does not apply the patterns that an earlier repeat recorded.
 
 The model tester "final2" found, on bfb08d1:
 
-- Find 3, partly fixed: another job's output at the URL of a moved `--exclude-sorted` output hid the move. An output with another job id than the recorded one now counts as missing, unless it has a file of the night's input. The job id alone would refuse late files after an output was merely sorted again. Open: a new output with a different file of that input still hides the move, because a night does not record which files it left to an output.
-- Find 2, open, a regression of 39ba6e1: `shares_input` covers all of a night's inputs, but another night's check has only the dated ones. So a deleted output that held only a file of an undated input refuses a late file. Skipping the refusal there would sort the files of a moved output twice, which is worse.
+- Find 3: another job's output at the URL of a moved `--exclude-sorted` output hid the move. An output with another job id than the recorded one now counts as missing, unless it has a file of the night's input. The job id alone would refuse late files after an output was merely sorted again.
+- Find 2, a regression of 39ba6e1: a deleted neighbour that held only a file of an undated input refused a late file of the dated one.
+
+Since the fix of bug 184, a dated night records each file that it leaves to another output, and such a file is refused once no output holds it. That closes find 11, a reused URL with another file of the same night, and find 5 of the model tester "operator3" (the night's own repeat, on 6491d93). The refusal of a whole job is therefore no longer needed for a neighbouring night, which closes find 2. Of that tester's other finds:
+
+- Find 6: a list of 1.2 has no holders. Each of its excluded outputs now counts as one, unless it has another night's date. Without a job id, a later commit time shows a replacement.
+- Find 7, a regression: an output of another record size at a recorded URL refused the late job. It cannot hold a file of the night, so it is left out.
+
+The model tester "core3" (find 1) showed that the comparison of outputs with different keys passed `--duplicate-files` twice.
 
 ## Cost
 
@@ -62,4 +69,6 @@ These failed with the comparison of dry runs: `test_repeat_that_sorts_a_late_fil
 
 For finds 3, 4, 6 and 9 of "nightly2", these failed on their exit status or records: `test_late_output_of_release_1_2_ends_only_the_exclusions_of_its_files`, `test_own_command_does_not_sort_a_file_that_its_night_left_to_another_output` and `test_next_night_does_not_sort_the_file_of_a_moved_output_again`. The four scripts pass. `test_output_that_is_deleted_with_its_file_does_not_affect_the_next_night` has the nearest case without a refusal. `tests/known_bugs/test_known_nightly.py` has the open cases.
 
-For find 3 of "final2", `test_next_night_does_not_sort_the_file_of_a_moved_output_whose_url_is_reused` got status 0 before the fix. `test_excluded_output_that_is_sorted_again_blocks_no_late_file` has the nearest case without a refusal. The open cases are `test_output_url_that_is_reused_for_the_same_night_repeats_no_records` and `test_deleted_output_with_an_undated_file_blocks_no_late_file`.
+For find 3 of "final2", `test_next_night_does_not_sort_the_file_of_a_moved_output_whose_url_is_reused` got status 0 before the fix. `test_excluded_output_that_is_sorted_again_blocks_no_late_file` has the nearest case without a refusal.
+
+`tests/integration/test_nightly_holders.py` has the reused URLs, the merge, the undated input and the list of 1.2. All failed on 6491d93, except two nearest ordinary cases: the cumulative input, and the deleted neighbour of 1.2. `test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line` got status 4 there.

@@ -48,6 +48,11 @@ Result<RecordedJob> read_job(
   *list.options.mutable_exclude_patterns() =
       subtract_patterns(list.options.exclude_patterns(), list.options.transient_exclude_patterns());
   RecordedJob job{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
+  if (!job.marks_transient_patterns) {
+    // Release 1.2 did not record which of them have such files, nor their jobs.
+    for (const std::string& url : job.options.excluded_output_urls())
+      job.holders.emplace_back().set_output_url(url);
+  }
   if (!list.provenance) return job;
   for (const proto::Exclusion& exclusion : list.provenance->exclusions()) {
     if (exclusion.shares_input()) job.holders.push_back(exclusion);
@@ -164,7 +169,10 @@ bool apply_options(const std::string& output_url, const NightOptions& night,
           });
   for (const std::string& url :
        subtract_patterns(inherited.excluded_output_urls(), options.excluded_output_urls())) {
-    if (!absl::IsNotFound(output::read_manifest(url).status()))
+    // An output of another record size has reused the URL.
+    const Result<output::Manifest> excluded = output::read_manifest(url);
+    if (excluded.ok() ? excluded->record_size == manifest.record_size
+                      : !absl::IsNotFound(excluded.status()))
       options.add_excluded_output_urls(url);
   }
   add_patterns(inherited.exclude_patterns(), *options.mutable_exclude_patterns());
@@ -190,7 +198,9 @@ bool apply_options(const std::string& output_url, const NightOptions& night,
 Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& holder) {
   const Result<output::Manifest> manifest = output::read_manifest(holder.output_url());
   if (!manifest.ok()) return absl::IsNotFound(manifest.status());
-  if (manifest->job_id == holder.job_id()) return false;
+  if (holder.job_id().empty() ? manifest->commit_unix_ms <= job.manifest.commit_unix_ms
+                              : manifest->job_id == holder.job_id())
+    return false;
   RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
                       output::read_sources(holder.output_url(), *manifest));
   proto::JobRequest request;
@@ -201,6 +211,16 @@ Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& h
   });
 }
 
+// Whether `holder_url` is an output of the night of `output_url`, or of another night. Those share
+// only an input without the date, and each such file is in the night's skipped_copies.
+bool is_nightly_output(const std::string& holder_url, const std::string& output_url,
+                       const output::Manifest& manifest) {
+  const std::string date = output::find_last_date(holder_url);
+  return get_first_output_url(holder_url) == get_first_output_url(output_url) ||
+         (output::is_dated_night(output_url, manifest.input_urls) && !date.empty() &&
+          date != output::find_last_date(output_url));
+}
+
 }  // namespace
 
 Status inherit_options(const std::string& output_url, proto::JobRequest& request) {
@@ -208,13 +228,13 @@ Status inherit_options(const std::string& output_url, proto::JobRequest& request
   apply_options(output_url, night, request);
   for (const proto::Exclusion& holder : night.job.holders) {
     const std::string& url = holder.output_url();
-    if (get_first_output_url(url) == get_first_output_url(output_url)) continue;
+    if (is_nightly_output(url, output_url, night.job.manifest)) continue;
     RS_ASSIGN_OR_RETURN(const bool is_missing, is_holder_missing(night.job, holder));
     if (!is_missing) continue;
     request.set_listing_refusal(fmt::format(
         "output={} left files of this input to output={}, which is missing or was replaced, so "
         "they may already be sorted; repeat the command of output={}: with --exclude-sorted and "
-        "the new URL if that output was moved or merged, or without it to sort those files again",
+        "the new URL if that output was moved or merged, or without it if no output holds them",
         output_url, url, get_first_output_url(output_url)));
   }
   return {};

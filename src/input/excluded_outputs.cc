@@ -136,7 +136,8 @@ class ExcludedOutputReader {
     for (size_t index = 0, count = excluded_.outputs.size(); index < count; ++index) {
       RS_RETURN_IF_ERROR(add_late_outputs(excluded_.outputs[index].output_url));
     }
-    for (size_t index = 0, count = excluded_.outputs.size(); index < count; ++index) {
+    excluded_.named_output_count = excluded_.outputs.size();
+    for (size_t index = 0; index < excluded_.named_output_count; ++index) {
       RS_RETURN_IF_ERROR(add_holders(index));
     }
     RS_RETURN_IF_ERROR(refusals_.get_status());
@@ -231,11 +232,12 @@ class ExcludedOutputReader {
     return copy.file().has_digest() && held_checksums_.contains(copy.file().digest().checksum());
   }
 
-  // Ignores an absent output.
+  // Ignores an absent output, and one of another record size, which has reused the URL.
   Status add_holder(const std::string& url) {
     if (absent_urls_.contains(url) || urls_.contains(url)) return {};
     Result<output::Manifest> manifest = output::read_manifest(url);
-    if (absl::IsNotFound(manifest.status())) {
+    if (manifest.ok() ? manifest->record_size != request_.record_size()
+                      : absl::IsNotFound(manifest.status())) {
       absent_urls_.insert(url);
       return {};
     }

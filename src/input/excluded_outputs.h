@@ -18,6 +18,8 @@ namespace rangesort::input {
 struct ExcludedOutputs {
   std::vector<output::OutputSources> outputs;
   std::vector<ListedOutput> listed_outputs;  // One for each of `outputs`.
+  // So many of `outputs` are named, or their late outputs. Further holders follow them.
+  size_t named_output_count = 0;
   // For each of `outputs`, with its URL: the files of the request's input that it skipped as copies
   // of a source of an output that no longer exists. They are in `files`.
   std::vector<output::OutputSources> orphaned_copies;

@@ -31,7 +31,8 @@ class SortedExclusion {
       : request_(request),
         input_matcher_(request),
         selection_(selection),
-        keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) {}
+        keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP),
+        is_dated_night_(output::is_dated_night(request.output_url(), request.input_urls())) {}
 
   Status exclude_files(const ListingContext& context) {
     std::vector<proto::InputFile>& files = selection_.files;
@@ -57,7 +58,7 @@ class SortedExclusion {
     }
     record_siblings(excluded.listed_outputs);
     record_exclusions(excluded.listed_outputs);
-    RS_RETURN_IF_ERROR(check_missing_sources(context.stop_token));
+    RS_RETURN_IF_ERROR(check_missing_sources(excluded.named_output_count, context.stop_token));
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
     refuse_changed_copies(excluded.released_copy_urls);
     if (!keeps_duplicates_) {
@@ -165,7 +166,8 @@ class SortedExclusion {
     found_contents_.insert(get_content_key(*match.source.file));
     const std::string& source_url = match.source.file->url();
     if (match.relation == Relation::kEqual) {
-      if (source_url != url) record_copy(file, match.source);
+      if (source_url != url) selection_.add_skipped_file(url, proto::SkippedFile::SORTED);
+      if (source_url != url || is_dated_night_) record_copy(file, match.source);
       sorted_name_hashes_.insert(hash_name(url));
       selection_.bad_files.erase(url);  // Its --header-prefix may have been unreadable.
       return true;
@@ -182,7 +184,6 @@ class SortedExclusion {
 
   // The outputs of one night are deleted together, so only another holder is worth recording.
   void record_copy(const proto::InputFile& file, const sort::Source& source) {
-    selection_.add_skipped_file(file.url(), proto::SkippedFile::SORTED);
     if (is_same_night(source.output_url)) return;
     proto::SkippedCopy& copy = *selection_.provenance.add_skipped_copies();
     copy.set_output_url(std::string(source.output_url));
@@ -316,14 +317,16 @@ class SortedExclusion {
 
   // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier
   // content excuses no rewrite: a backup of a corrected file looks like a rotated log.
-  Status check_missing_sources(const std::stop_token& stop_token) {
+  // A further holder may be of any age, so its withdrawn sources are not reported.
+  Status check_missing_sources(size_t named_output_count, const std::stop_token& stop_token) {
     absl::flat_hash_set<uint64_t> file_sizes;
     for (const proto::InputFile& file : selection_.files) file_sizes.insert(file.size_bytes());
     const bool has_compressed_file = std::ranges::any_of(
         selection_.files, [](const auto& file) { return proto::is_compressed(file); });
     // By size, the sources without a digest that a moved input may still have under other versions.
     absl::flat_hash_map<uint64_t, sort::Source> moved_sources;
-    for (const output::OutputSources& output : excluded_outputs_) {
+    for (size_t index = 0; index < excluded_outputs_.size(); ++index) {
+      const output::OutputSources& output = excluded_outputs_[index];
       for (const proto::SourceFile& source : output.files) {
         const auto entry = unmatched_files_.find(remove_compression_extension(source.url()));
         if (entry != unmatched_files_.end()) {
@@ -333,7 +336,8 @@ class SortedExclusion {
         }
         if (found_contents_.contains(get_content_key(source))) continue;
         const bool is_removed = input_matcher_.is_selected(source.url());
-        if (is_removed) (*selection_.provenance.add_removed_sources() = source).clear_digest();
+        if (is_removed && index < named_output_count)
+          (*selection_.provenance.add_removed_sources() = source).clear_digest();
         if (!source.has_digest() && (is_removed || is_same_night(output.output_url)) &&
             (has_compressed_file || file_sizes.contains(source.size_bytes())) &&
             !moved_sources.contains(source.size_bytes())) {
@@ -402,6 +406,9 @@ class SortedExclusion {
   std::vector<output::OutputSources> excluded_outputs_;
   InputSelection& selection_;
   const bool keeps_duplicates_;
+  // Later nights exclude only their window, so a night records the holder of each skipped file. Any
+  // other input may be cumulative, and each of its outputs would list all earlier files.
+  const bool is_dated_night_;
   absl::flat_hash_set<std::string> held_output_urls_;
   absl::flat_hash_set<std::string> refused_output_urls_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;

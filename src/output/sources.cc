@@ -41,12 +41,7 @@ std::vector<proto::Exclusion> list_exclusions(const Manifest& manifest, const In
 // of a night: both URLs then have a date that no excluded output has. See deploy/nightly.sh.
 bool is_own_directory(const std::string& input_url, const std::string& output_url,
                       const InputList& list) {
-  static const std::regex pattern(R"([0-9]{4}-[0-9]{2}-[0-9]{2})");
-  std::string date;
-  for (std::sregex_iterator match(output_url.begin(), output_url.end(), pattern), end; match != end;
-       ++match) {
-    date = match->str();
-  }
+  const std::string date = find_last_date(output_url);
   const auto has_date = [&](const std::string& url) { return url.find(date) != std::string::npos; };
   return !date.empty() && has_date(input_url) &&
          std::ranges::none_of(list.options.excluded_output_urls(), has_date);
@@ -200,6 +195,15 @@ Result<OutputSources> read_sources(const std::string& output_url, const Manifest
   OutputSources sources{.output_url = output_url};
   RS_RETURN_IF_ERROR(SourceReader(sources).add_output(output_url, manifest, /*generation=*/0));
   return sources;
+}
+
+std::string find_last_date(const std::string& url) {
+  static const std::regex pattern(R"([0-9]{4}-[0-9]{2}-[0-9]{2})");
+  std::string date;
+  for (std::sregex_iterator match(url.begin(), url.end(), pattern), end; match != end; ++match) {
+    date = match->str();
+  }
+  return date;
 }
 
 std::optional<std::string> get_range_output_url(std::string_view url) {

@@ -2,6 +2,7 @@
 // See "Duplicates" in docs/input.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <span>
@@ -33,6 +34,17 @@ struct OutputSources {
 
 // For an output of release 1.0, which records only its own input, also reads the earlier outputs.
 Result<OutputSources> read_sources(const std::string& output_url, const Manifest& manifest);
+
+// Returns the last YYYY-MM-DD in `url`, or an empty string.
+std::string find_last_date(const std::string& url);
+
+// Whether `output_url` has a date that one of `input_urls` has too. See deploy/nightly.sh.
+bool is_dated_night(const std::string& output_url, const auto& input_urls) {
+  const std::string date = find_last_date(output_url);
+  return !date.empty() && std::ranges::any_of(input_urls, [&](const std::string& url) {
+    return url.find(date) != std::string::npos;
+  });
+}
 
 // Returns the URL of the output that `url` would belong to, if it is named like a range file.
 std::optional<std::string> get_range_output_url(std::string_view url);

@@ -288,7 +288,8 @@ def sort_urgent_file(nights, is_late, *options):
     for _ in range(2):
         nights.sort_day(DAYS[0], "--exclude-sorted", nights.storage.get_url("sorted/urgent"),
                         *options)
-    assert len(nights.list_outputs()) == 2 + is_late
+    # One empty output records the exclusion, and another the file.
+    assert len(nights.list_outputs()) == 2 + 2 * is_late
 
 
 def end_exclusion(nights, *options):
@@ -308,7 +309,7 @@ def test_file_that_a_night_left_to_another_output_is_not_sorted_again(nights, is
     nights.check_outputs()
     nights.delete_output("urgent")
     assert "sorted/urgent, which is missing" in nights.sort_day(DAYS[1], expected_status=4).stderr
-    end_exclusion(nights)
+    end_exclusion(nights, "--duplicate-files", "keep")
     nights.deliver_file(DAYS[0], "c.dat")
     nights.sort_day(DAYS[1])
     nights.check_outputs()
@@ -608,6 +609,13 @@ def test_late_output_has_the_key_and_header_of_its_night(cluster, nights):
     run_nightly(cluster, nights.make_job(DAYS[1], "--header-bytes", 100).replace(key="0:10"))
     content = cluster.run_command("read", nights.storage.get_url(f"sorted/{DAYS[0]}*")).stdout
     assert len(content) == nights.deliveries[0].nbytes + nights.deliveries[2].nbytes
+
+
+def test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line(cluster, nights):
+    nights.options = ("--duplicate-files", "skip")
+    nights.sort_day(DAYS[0])
+    run_nightly(cluster, nights.make_job(DAYS[1]).replace(key="0:10"))
+    assert nights.list_outputs() == DAYS[:2]
 
 
 def test_refused_header_does_not_reach_the_late_files_of_another_night(nights):

@@ -1,6 +1,5 @@
 """Open bugs of the nightly script."""
 
-from support.checker import read_manifest
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
@@ -69,20 +68,6 @@ def test_day_with_only_a_file_that_every_command_excludes_is_not_missed(cluster,
         assert result.returncode == 0
 
 
-@mark_known_bug(122)
-def test_merge_does_not_report_a_file_that_a_night_left_to_another_output(cluster, storage):
-    cluster.start(1)
-    nights = Nights(cluster)
-    records = nights.deliver_file(DAY, "a.dat")
-    cluster.run_job(nights.make_job(f"{DAY}/urgent.dat").replace(
-        output="urgent", records=nights.deliver_file(DAY, "urgent.dat")))
-    nights.sort_day(DAY, "--exclude-sorted", storage.get_url("urgent"))
-    job = nights.make_job(DAY).replace(inputs=(f"sorted/{DAY}",), output="month", records=records)
-    cluster.run_client("submit", *job.get_options())
-    with expect_bug():
-        assert not read_manifest(job).get("late_files")
-
-
 @mark_known_bug(135)
 def test_failed_job_is_cancelled_once_its_two_bad_files_are_given_up(cluster, storage):
     cluster.start(1)
@@ -112,55 +97,15 @@ def test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat(cluster):
         nights.check_outputs()
 
 
-@mark_known_bug(122)
-def test_output_url_that_is_reused_for_the_same_night_repeats_no_records(cluster, storage):
-    cluster.start(1)
-    nights = Nights(cluster)
-    for day in (DAY, NEXT_DAY):
-        nights.deliver_file(day, "a.dat")
-
-    def sort_urgent_file(name):
-        cluster.run_job(nights.make_job(f"{DAY}/{name}").replace(
-            output="sorted/urgent", records=nights.deliver_file(DAY, name)))
-
-    sort_urgent_file("first.dat")
-    nights.sort_day(DAY, "--exclude-sorted", storage.get_url("sorted/urgent"))
-    (storage.root / "sorted/urgent").rename(storage.root / "sorted/billed")
-    sort_urgent_file("second.dat")
-    nights.sort_day(NEXT_DAY, expected_status=(0, 4))
-    with expect_bug():
-        nights.check_outputs()
-
-
-@mark_known_bug(122)
-def test_deleted_output_with_an_undated_file_blocks_no_late_file(cluster, storage):
-    cluster.start(1)
-    nights = Nights(cluster, "--input", storage.get_url("scans/shared"))
-    nights.deliver_file("shared", "x.dat")
-    storage.write_file("scans/shared/empty.dat", b"")
-    for day in (DAY, NEXT_DAY):
-        nights.deliver_file(day, "a.dat")
-        nights.sort_day(day)
-    nights.delete_output(DAY)
-    storage.delete_directory(f"scans/{DAY}")
-    storage.delete_file("scans/shared/x.dat")
-    nights.deliver_file(NEXT_DAY, "late.dat")
-    nights.deliver_file("2027-03-03", "a.dat")
-    del nights.deliveries[:2]
-    result = nights.sort_day("2027-03-03", expected_status=(0, 4))
-    nights.sort_day(NEXT_DAY)
-    nights.check_outputs()
-    with expect_bug():
-        assert result.returncode == 0
-
-
 @mark_known_bug(184)
-def test_file_of_an_undated_input_is_sorted_once(cluster, storage):
+def test_repeat_of_an_old_night_does_not_sort_a_file_of_an_undated_input_again(cluster, storage):
     cluster.start(1)
     nights = Nights(cluster, "--input", storage.get_url("scans/shared"))
-    nights.deliver_file("shared", "x.dat")
     for day in (DAY, NEXT_DAY, "2027-03-03"):
         nights.deliver_file(day, "a.dat")
+        nights.deliver_file("shared", f"{day[-1]}.dat")
         nights.sort_day(day, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
+    nights.check_outputs()
+    nights.sort_day(DAY, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
     with expect_bug():
         nights.check_outputs()

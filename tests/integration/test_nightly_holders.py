@@ -1,0 +1,199 @@
+"""A file that a night left to another output under its own URL is not sorted a second time."""
+
+import re
+
+import pytest
+import xxhash
+
+from support.checker import read_manifest
+from support.inputs import read_input_list
+from support.nightly import Nights
+
+DAYS = [f"2027-03-0{index}" for index in range(1, 6)]
+
+
+@pytest.fixture
+def nights(cluster):
+    cluster.start(1)
+    return Nights(cluster)
+
+
+def sort_shared_night(nights, day, expected_status=0):
+    """With a window of one night and the undated input scans/shared."""
+    return nights.sort_day(day, "--input", nights.storage.get_url("scans/shared"),
+                           expected_status=expected_status, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
+
+
+def sort_shared_nights(nights, days):
+    for day in days:
+        nights.deliver_file(day, "a.dat")
+        sort_shared_night(nights, day)
+
+
+def merge_outputs(nights, days, output):
+    job = nights.make_job(days[0]).replace(inputs=[f"sorted/{day}" for day in days], output=output)
+    nights.cluster.run_client("submit", *job.replace(records=nights.deliveries[0]).get_options())
+    return job
+
+
+@pytest.mark.all_storages
+def test_file_of_an_undated_input_is_sorted_once(nights):
+    for name in ("x.dat", "y.dat"):
+        nights.deliver_file("shared", name)
+    sort_shared_nights(nights, DAYS[:3])
+    nights.check_outputs()
+    nights.storage.delete_file("scans/shared/y.dat")
+    nights.deliver_file("shared", "z.dat")
+    sort_shared_nights(nights, DAYS[3:])
+    nights.check_outputs()
+    assert nights.list_outputs() == DAYS
+    copies = read_input_list(merge_outputs(nights, DAYS, "month"))["skipped_copies"]
+    assert [copy["url"][-5:] for copy in copies] == ["x.dat", "y.dat", "z.dat"]
+
+
+def test_file_of_an_undated_input_is_refused_once_its_night_is_deleted(nights):
+    nights.deliver_file("shared", "x.dat")
+    nights.storage.write_file("scans/shared/empty.dat", b"")
+    sort_shared_nights(nights, DAYS[:2])
+    merge_outputs(nights, DAYS[:1], "sorted/month")
+    nights.delete_output(DAYS[0])
+    nights.storage.delete_directory(f"scans/{DAYS[0]}")
+    nights.deliver_file(DAYS[2], "a.dat")
+    assert "x.dat: may already be sorted" in sort_shared_night(nights, DAYS[2], 2).stderr
+    nights.storage.delete_file("scans/shared/x.dat")
+    sort_shared_night(nights, DAYS[2])
+    nights.check_outputs()
+
+
+def test_night_that_is_sorted_again_keeps_its_file_of_an_undated_input(nights):
+    nights.deliver_file("shared", "x.dat")
+    sort_shared_nights(nights, DAYS[:2])
+    nights.delete_output(DAYS[0])
+    sort_shared_night(nights, DAYS[0])
+    sort_shared_nights(nights, DAYS[2:3])
+    nights.check_outputs()
+
+
+def test_deleted_output_with_an_undated_file_blocks_no_late_file(nights):
+    nights.deliver_file("shared", "x.dat")
+    nights.storage.write_file("scans/shared/empty.dat", b"")
+    sort_shared_nights(nights, DAYS[:2])
+    nights.delete_output(DAYS[0])
+    nights.storage.delete_directory(f"scans/{DAYS[0]}")
+    nights.storage.delete_file("scans/shared/x.dat")
+    nights.deliver_file(DAYS[1], "late.dat")
+    sort_shared_nights(nights, DAYS[2:3])
+    del nights.deliveries[:2]
+    nights.check_outputs()
+
+
+def test_output_of_a_cumulative_input_does_not_list_the_earlier_files(nights):
+    options = []
+    for day in DAYS[:2]:
+        job = nights.make_job("all", *options).replace(
+            output=f"sorted/{day}", records=nights.deliver_file("all", f"{day}.dat"))
+        nights.cluster.run_job(job)
+        options = ["--exclude-sorted", nights.storage.get_url("sorted/*")]
+    assert read_input_list(job)["skipped_copies"] == []
+
+
+def sort_urgent_file(nights, directory, name):
+    nights.cluster.run_job(nights.make_job(f"{directory}/{name}").replace(
+        output="sorted/urgent", records=nights.deliver_file(directory, name)))
+
+
+def sort_first_night(nights, excluded_name, expected_status=0):
+    return nights.sort_day(DAYS[0], "--exclude-sorted",
+                           nights.storage.get_url(f"sorted/{excluded_name}"),
+                           expected_status=expected_status)
+
+
+def sort_night_with_urgent_file(nights, is_late=False):
+    nights.deliver_file(DAYS[0], "a.dat")
+    if is_late:
+        nights.sort_day(DAYS[0])
+    sort_urgent_file(nights, DAYS[0], "first.dat")
+    sort_first_night(nights, "urgent")
+
+
+def move_urgent_output(nights):
+    (nights.storage.root / "sorted/urgent").rename(nights.storage.root / "sorted/billed")
+
+
+def test_merge_does_not_report_a_file_that_a_night_left_to_another_output(nights):
+    sort_night_with_urgent_file(nights)
+    assert not read_manifest(merge_outputs(nights, DAYS[:1], "month")).get("late_files")
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
+def test_output_url_that_is_reused_for_the_same_night_repeats_no_records(nights, is_late):
+    sort_night_with_urgent_file(nights, is_late)
+    move_urgent_output(nights)
+    sort_urgent_file(nights, DAYS[0], "second.dat")
+    nights.deliver_file(DAYS[1], "a.dat")
+    assert "first.dat: may already be sorted" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    nights.sort_day(DAYS[0], "--exclude-sorted", *(
+        nights.storage.get_url(f"sorted/{name}") for name in ("billed", "urgent")))
+    nights.deliver_file(DAYS[0], "late.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_unchanged_command_repeats_no_records_after_its_excluded_url_is_reused(nights):
+    sort_night_with_urgent_file(nights)
+    move_urgent_output(nights)
+    sort_urgent_file(nights, "claims", "other.dat")
+    assert "first.dat: may already be sorted" in sort_first_night(nights, "urgent", 4).stderr
+    nights.check_outputs()
+
+
+def test_reused_url_with_another_record_size_blocks_no_late_file(nights):
+    sort_night_with_urgent_file(nights)
+    move_urgent_output(nights)
+    sort_first_night(nights, "billed")
+    nights.storage.write_file("claims/other.dat", bytes(range(50)))
+    nights.cluster.run_client("submit", "--record-size", 50, "--key", "0:8", "--input",
+                              nights.storage.get_url("claims"), "--output",
+                              nights.storage.get_url("sorted/urgent"))
+    nights.deliver_file(DAYS[0], "b.dat")
+    sort_first_night(nights, "billed")
+    nights.deliver_file(DAYS[0], "c.dat")
+    nights.deliver_file(DAYS[1], "a.dat")
+    nights.sort_day(DAYS[1])
+    nights.delete_output("urgent")
+    nights.check_outputs()
+
+
+def convert_input_list_to_release_1_2(nights, day):
+    path = f"sorted/{day}/_inputs.json"
+    content, count = re.subn(rb'"(transient_exclude|exclusions|skipped_copies)":\s*\[[^]]*\],', b"",
+                             nights.storage.read_file(path)[:-20])
+    assert count == 3
+    checksum = xxhash.xxh3_64_hexdigest(content).encode()
+    nights.storage.write_file(path, content + checksum + b'"\n}\n')
+
+
+def test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed(nights):
+    sort_night_with_urgent_file(nights)
+    convert_input_list_to_release_1_2(nights, DAYS[0])
+    move_urgent_output(nights)
+    nights.deliver_file(DAYS[1], "a.dat")
+    assert "sorted/urgent, which is missing" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    sort_first_night(nights, "billed")
+    nights.deliver_file(DAYS[0], "late.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_deleted_neighbour_of_a_night_of_release_1_2_blocks_no_late_file(nights):
+    for day in DAYS[:2]:
+        nights.deliver_file(day, "a.dat")
+        nights.sort_day(day)
+    convert_input_list_to_release_1_2(nights, DAYS[1])
+    nights.delete_output(DAYS[0])
+    nights.storage.delete_directory(f"scans/{DAYS[0]}")
+    for day in DAYS[1:3]:
+        nights.deliver_file(day, "b.dat")
+    nights.sort_day(DAYS[2])
+    del nights.deliveries[0]
+    nights.check_outputs()
