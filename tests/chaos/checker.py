@@ -62,9 +62,13 @@ class IndexedHistory:
         """Returns whether the state that answered `later` includes what `earlier` was told."""
         if "replies may be stale" in later.get("stderr", ""):
             return False
-        return is_later(later, earlier) and not any(
-            rollback["start"] <= earlier["end"] and earlier["start"] <= rollback["end"]
-            <= later["end"] for rollback in self.rollbacks)
+        return is_later(later, earlier) and not self.is_rolled_back(earlier, later)
+
+    def is_rolled_back(self, earlier, later):
+        """Returns whether a backup that may lack `earlier` was restored before `later` ended."""
+        return any(rollback["start"] <= earlier["end"]
+                   and earlier["start"] <= rollback["end"] <= later["end"]
+                   for rollback in self.rollbacks)
 
     def find_first_reports(self, predicate):
         """Yields each job's first report whose status satisfies `predicate`."""
@@ -218,7 +222,7 @@ def check_unsuccessful_job_publishes_nothing(history):
 
 def check_job_never_restarts(history):
     """Only changed input returns a job to an earlier phase, and it keeps its other maps."""
-    replanned_outputs = history.find_outputs("delete_input", "send_input_again", "change_files")
+    replanned_outputs = history.find_outputs("delete_input", "change_files")
     for tasks, earlier_phases in (("maps", ("plan",)),
                                   ("reduces", ("sample", "map", "rebalance"))):
         yield from history.find_regressions(
@@ -233,19 +237,24 @@ def check_job_never_restarts(history):
     yield from history.find_regressions(
         lambda job: job["phase"] == "reduce" and get_output(job) not in history.changing_outputs,
         lambda job: job["maps"]["total"] > 0 and job["maps"]["completed"] == 0)
-    for output in replanned_outputs if not history.rollbacks else []:
-        job_ids = {status["job_id"] for _, status in history.reports
-                   if get_output(status) == output}
-        if len(job_ids) > 1:
-            yield f"output={output} was started again, with job_ids={sorted(job_ids)}"
+    first_reports = list(history.find_first_reports(lambda job: True))
+    for output in replanned_outputs | history.find_outputs("send_input_again"):
+        reports = [report for report in first_reports if get_output(report[1]) == output]
+        for (earlier, first), (later, second) in zip(reports, reports[1:]):
+            if not history.is_rolled_back(earlier, later):
+                yield (f"output={output} of job_id={first['job_id']} was started again, "
+                       f"with job_id={second['job_id']}")
 
 
 def check_accepted_range_is_kept(history):
     damaged_paths = [fault["target"] for fault in history.events["fault"]
                      if fault["kind"] in ("delete_staged_range", "replace_staged_range")]
-    for _, status in history.find_first_reports(lambda job: job["reduces"]["reruns"] > 0):
-        # A restored state may list files that a forgotten cancellation deleted.
-        if not history.rollbacks and not any(status["job_id"] in path for path in damaged_paths):
+    for report, status in history.find_first_reports(lambda job: job["reduces"]["reruns"] > 0):
+        # A restored state may list files that a forgotten cancellation or commit removed.
+        is_restored = any(command["start"] <= rollback["end"] <= report["end"]
+                          for command in history.job_commands for rollback in history.rollbacks
+                          if command["output"] == get_output(status))
+        if not is_restored and not any(status["job_id"] in path for path in damaged_paths):
             yield f"job_id={status['job_id']} recomputed an accepted range"
 
 

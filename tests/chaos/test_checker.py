@@ -60,6 +60,10 @@ INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
 READ_COMMAND = {"type": "read_command", "outputs": [OUTPUT], "exit_status": 0,
                 "digest": "first digest"}
 ROLLBACK = {"type": "fault", "kind": "state_rollback"}
+RESENDING_SUBMISSION = {**make_command(make_status("running"), scenario="send_input_again"),
+                        "arguments": ["--detach"]}
+SECOND_JOB = make_command(make_status("succeeded", "b"))
+RECOMPUTING = make_listing(make_status("running", reduce_rerun_count=1))
 CHANGING_SUCCESS = make_command(make_status("succeeded"), scenario="change_files")
 PREPARATION = {**make_command(make_status("prepared"), scenario="change_files"),
                "arguments": ["--prepare"]}
@@ -101,8 +105,14 @@ VIOLATIONS = [
         make_changing_history({"b.dat": 1}, ONE_FILE, removed_sources=["/b.dat"]))),
     (checker.check_job_never_restarts,
      [RUNNING, INPUT_FAILURE, make_listing(make_status("running", phase="map", map_count=0))]),
-    (checker.check_job_never_restarts,
-     [INPUT_FAILURE, make_command(make_status("succeeded", "b"))]),
+    *((checker.check_job_never_restarts, events) for events in (
+        [INPUT_FAILURE, SECOND_JOB],
+        [RESENDING_SUBMISSION, SECOND_JOB],
+        [RESENDING_SUBMISSION, MAPPING],
+        # No backup that lacks the first job is restored before the second.
+        [ROLLBACK, INPUT_FAILURE, SECOND_JOB],
+        [INPUT_FAILURE, ROLLBACK, SECOND_JOB],
+        [INPUT_FAILURE, SECOND_JOB, {**ROLLBACK, "start": 0}])),
     (checker.check_output_is_sorted_input, [SUCCESS, make_read(digest="other")]),
     (checker.check_output_is_sorted_input,
      [SUCCESS, make_command(make_status("succeeded"), key="second"), make_read()]),
@@ -139,8 +149,9 @@ VIOLATIONS = [
      [MAPPING, *[make_phase_listing("map", 1)] * 2, make_phase_listing("sample", 2)]),
     (checker.check_job_never_restarts,
      [SAMPLING, make_listing(make_status("running", phase="plan"))]),
-    (checker.check_accepted_range_is_kept,
-     [make_listing(make_status("running", reduce_rerun_count=1))]),
+    (checker.check_accepted_range_is_kept, [RECOMPUTING]),
+    (checker.check_accepted_range_is_kept, [ROLLBACK, RESENDING_SUBMISSION, RECOMPUTING]),
+    (checker.check_accepted_range_is_kept, [RESENDING_SUBMISSION, RECOMPUTING, ROLLBACK]),
     (checker.check_faults_only_delay, [make_listing(make_status("failed", error=ERROR))]),
     (checker.check_faults_only_delay, [make_command({"error": ERROR}, exit_status=2)]),
     (checker.check_failure_names_its_cause, [{**INPUT_FAILURE, "reply": make_status("failed")}]),
@@ -176,9 +187,13 @@ def test_every_check_has_a_violation():
     make_changing_history({"b.dat": 1}, ONE_FILE),
     [ROLLBACK, CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, failure_count=1)],
     [MAPPING, *[make_phase_listing("sample", 1)] * 3],
+    [INPUT_FAILURE, {**ROLLBACK, "start": 0}, SECOND_JOB],
+    [RESENDING_SUBMISSION, ROLLBACK, RECOMPUTING],
+    [RUNNING, INPUT_FAILURE, MAPPING],
 ], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup",
         "change_that_may_follow_the_commit", "late_file", "changed_file", "removed_file",
-        "renamed_file", "submission_lost_in_a_rollback", "unlogged_cuts"])
+        "renamed_file", "submission_lost_in_a_rollback", "unlogged_cuts",
+        "second_job_after_a_forgotten_one", "range_of_a_restored_job", "job_with_deleted_input"])
 def test_valid_history_passes(events):
     assert find_failed_checks(*events) == set()
 
