@@ -30,6 +30,6 @@ One read of a small file for each POSIX append. After a real loss of the state a
 
 `test_absent_state_mount_loses_no_job` has a leader alone, a standby and a restart, each with the state at and below the mount point. On 2b3457f five of its six cases write beneath the mount point; the sixth, a leader alone with the state below the mount point, was already safe. Also `StateLogTest.LeaderAndStandbyWaitForAnAbsentLog` and `LeaderDoesNotAppendToAnotherLogOfAnyLength`.
 
-`test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one` relied on the bug: it let a standby start the other log. A newly started coordinator now does, and its assertions are unchanged. The simulator's observer of the log is a standby, so it now restarts with the coordinators when the state is rolled back.
+`test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one` relied on the bug: it let a standby start the other log. A newly started coordinator now does, while the standby keeps running and must start none. The old leader and that standby must each be able to continue the new log. The simulator's observer of the log is a standby, so it now restarts with the coordinators when the state is rolled back.
 
 `known/absent_state_forgets_jobs.py`, with and without `--restart`, and `storage/state_is_mount_point.py` pass.

@@ -38,4 +38,6 @@ optional field.
 before the fix, and after the first fix a file that was sent again, still bad, cost the ranges. The
 case `failed` of `test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later` asserted
 the bug. The second test replaces it, with the exact number of reduces and no rerun wherever the
-ranges can be kept. The original scripts pass.
+ranges can be kept. That case now repairs the file after the job has been resumed, with its other
+assertions unchanged, and `test_bad_file_that_is_repaired_while_its_job_is_failed_costs_no_other_map`
+has its earlier order of events. The original scripts pass.

@@ -264,18 +264,27 @@ def test_leader_continues_when_its_state_directory_returns(cluster):
     assert "became standby" not in cluster.read_logs()
 
 
-def test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one(cluster):
-    cluster.reserve_standby_address()
+@pytest.mark.parametrize("survivor_index", [0, 1], ids=["leader", "standby"])
+def test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one(cluster, survivor_index):
+    """A standby that has read the deleted log starts no other, so a new coordinator does. Each
+    of the two earlier coordinators must be able to continue that log."""
+    for _ in range(2):
+        cluster.reserve_standby_address()
     gated = GatedJob(cluster)
     worker, _ = gated.add_workers(2)
+    standby = cluster.start_coordinator("--standby")
     client = start_submit(cluster, gated.job)
     worker.wait_for_fault("reduce.start", "block")
-    (cluster.storage.root / "state").rename(cluster.storage.root / "deleted")
+    state_path = cluster.storage.root / "state"
+    state_path.rename(cluster.storage.root / "deleted")
+    standby.wait_for_log("the state log is absent")
+    assert not state_path.exists() and "became leader" not in standby.read_log()
     successor = cluster.start_coordinator()
     cluster.coordinators[0].wait_for_log("became standby: .*another state log")
     gated.gate.open()
     job_id = wait_for_final_status(client)["job_id"]
     assert check_output(gated.job, is_cleaned_up=False)["job_id"] == job_id
+    cluster.coordinators[1 - survivor_index].kill()
     successor.kill()
     assert cluster.run_client("status", job_id, "--connect-timeout", "3m")["state"] == "succeeded"
 

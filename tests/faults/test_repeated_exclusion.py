@@ -150,10 +150,19 @@ def test_late_file_is_sorted_or_named_after_an_added_exclusion(cluster, files, s
     check_output(job)
 
 
-def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(cluster, files):
+@pytest.mark.parametrize("state", ["running", "failed"])
+def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(cluster, files, state):
+    """The repair follows the last submission, which would have taken the file."""
     files.truncate_file(1)
     job = files.get_job("--max-bad-files", 1, without=[1])
-    job_id, gate = start_until_seal(cluster, job)
+    if state == "running":
+        job_id, gate = start_until_seal(cluster, job)
+    else:
+        job_id = run_to_full_output(cluster, job).job_id
+        gate = cluster.create_gate()
+        cluster.workers[0].restart(gate.make_rule("reduce.start"))
+        assert cluster.submit_job(job) == job_id
+        cluster.workers[0].wait_for_fault("reduce.start", "block:" + str(gate.path))
     files.write_file(1)
     gate.open()
     status = cluster.wait_for_job(job_id)
@@ -164,6 +173,26 @@ def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(clus
 
     run_nightly(cluster, job)
     check_output(Job(cluster.storage, files.records[1], output=f"{job.output}-late-1"))
+
+
+def test_bad_file_that_is_repaired_while_its_job_is_failed_costs_no_other_map(cluster, files):
+    """The file changes every range, so the two accepted ones cannot stay."""
+    files.truncate_file(1)
+    failed = cluster.get_status(
+        run_to_full_output(cluster, files.get_job("--max-bad-files", 1)).job_id)
+    cluster.workers[0].restart()
+    files.write_file(1)
+    job = files.get_job("--max-bad-files", 1)
+    status = cluster.run_job(job)
+    assert status["job_id"] == failed["job_id"]
+    assert status["omitted_files"] == check_output(job)["omitted_files"] == []
+    assert status["maps"]["attempts"] == status["maps"]["total"] > failed["maps"]["attempts"]
+    assert f"retained_maps={failed['maps']['total']} dropped_maps=0" in cluster.read_logs()
+    assert status["reduces"]["attempts"] == failed["reduces"]["attempts"] + files.range_count
+    assert status["maps"]["reruns"] == status["reduces"]["reruns"] == 0
+
+    run_nightly(cluster, job)
+    assert cluster.storage.list_files(f"{job.output}-late-1") == []
 
 
 def test_only_the_submission_reads_files_for_the_comparison(cluster, files):

@@ -23,8 +23,10 @@ def evict_runs(worker):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def count_read_bytes(workers):
-    return sum(int(re.search(r"^read_bytes: (\d+)", Path(f"/proc/{worker.pid}/io").read_text(),
+def count_read_bytes(workers, counter_name="read_bytes"):
+    """`read_bytes` come from a disk, and `rchar` also from the page cache or a socket."""
+    return sum(int(re.search(rf"^{counter_name}: (\d+)",
+                             Path(f"/proc/{worker.pid}/io").read_text(),
                              re.MULTILINE)[1]) for worker in workers)
 
 
@@ -46,7 +48,7 @@ def require_page_cache(tmp_path):
 def test_runs_are_read_once_while_the_page_cache_keeps_nothing(cluster, range_count):
     job = create_job(cluster.storage, make_records(1_000_000), "--ranges", range_count)
     gated = GatedJob(cluster, first_occurrence=1, job=job)
-    verify_gate = cluster.create_gate()  # Keeps the reads of the output out of the count.
+    verify_gate = cluster.create_gate()  # Separates the reads of the output from those of runs.
     workers = gated.add_workers(2, faults=verify_gate.make_rule("verify.start"))
     gated.run_to_gate()
     for worker in workers:
@@ -62,9 +64,15 @@ def test_runs_are_read_once_while_the_page_cache_keeps_nothing(cluster, range_co
                 evict_runs(worker)
     commit.result()
     read_bytes = count_read_bytes(workers) - initial_bytes
+    initial_requested_bytes = count_read_bytes(workers, "rchar")
     verify_gate.open()
     assert gated.run_to_success()["maps"]["reruns"] == 0
     assert 0.9 < read_bytes / stored_bytes < 1.5
+    # The commit reads the output once, and nothing else.
+    output_bytes = job.records.size
+    assert count_read_bytes(workers) - initial_bytes - read_bytes < 1.1 * output_bytes
+    requested_bytes = count_read_bytes(workers, "rchar") - initial_requested_bytes
+    assert output_bytes <= requested_bytes < 1.1 * output_bytes
 
 
 @pytest.mark.parametrize("useless_sample", [False, True])

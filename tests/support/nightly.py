@@ -6,7 +6,7 @@ import subprocess
 from support.cluster import BINARY, REPOSITORY
 from support.compressors import compress_gzip, compress_zstd
 from support.outputs import get_output_url
-from support.process import TIMEOUT_SECONDS, Process
+from support.process import TIMEOUT_SECONDS, Process, wait_until
 from support.records import RECORD_SIZE, Job, make_records
 
 SCRIPT = REPOSITORY / "deploy/nightly.sh"
@@ -84,10 +84,18 @@ class Nights:
         self.storage.delete_directory(f"sorted/{name}")
 
     def list_outputs(self):
-        """Includes hidden outputs, but not one that a job assembles in its staging directory."""
+        """Includes hidden outputs. Fails if a manifest stays in a staging directory, where it
+        may be only for the moment before its publication."""
+        paths = []
+
+        def is_listing_unstaged():
+            paths[:] = [path for path in self.storage.list_files("sorted")
+                        if path.endswith("/_manifest.json")]
+            return not any(map(STAGING_PATTERN.search, paths))
+
+        wait_until(is_listing_unstaged, "no staging directory below sorted/ has a manifest")
         return sorted(path.removeprefix("sorted/").removesuffix("/_manifest.json")
-                      for path in self.storage.list_files("sorted")
-                      if path.endswith("/_manifest.json") and not STAGING_PATTERN.search(path))
+                      for path in paths)
 
     def list_output_urls(self):
         return [self.storage.get_url(f"sorted/{name}") for name in self.list_outputs()]
