@@ -14,6 +14,7 @@ constexpr int64_t kForeverMs = 2 * kTimeoutMs;
 constexpr int64_t kRecordsPerMap = 80;
 // Above FailurePolicy::max_losses_per_run.
 constexpr uint64_t kRunLossCount = 20;
+constexpr const char* kVictimRunEvent = "victim_run";
 
 WorldShape make_shape(int64_t worker_count, int64_t map_count, int64_t workers_per_host = 1) {
   return {.worker_count = worker_count,
@@ -49,6 +50,38 @@ void check_event_count(World& world, const std::string& name, uint64_t expected_
   world.checker.check_condition(
       world.event_counts[name] == expected_count, "an event has another count than expected:",
       fmt::format("{}={} expected_count={}", name, world.event_counts[name], expected_count));
+}
+
+uint64_t count_runs(Workers workers) {
+  uint64_t run_count = 0;
+  for (ModelWorker* worker : workers) {
+    for (const auto& [run_set_id, runs] : worker->get_disk().runs) run_count += runs.size();
+  }
+  return run_count;
+}
+
+// Allows one rerun for each run that the worker holds now, and returns the worker.
+ModelWorker& select_victim(World& world, Node node) {
+  world.event_counts[kVictimRunEvent] += count_runs(std::array{world.workers[node].get()});
+  return *world.workers[node];
+}
+
+bool is_any_verification_running(const World& world) {
+  return std::ranges::any_of(world.workers, [](const auto& worker) {
+    return std::ranges::any_of(worker->get_tasks(), [](const ModelTask& task) {
+      return task.get_task().has_verify() && !task.is_aborted();
+    });
+  });
+}
+
+// Allows 5% more than one read of the output takes at the speed of the store, or of the links of
+// `verifier_count` workers if that is lower.
+int64_t compute_max_verification_ms(const World& world, int64_t verifier_count) {
+  const double store_bytes_per_ms =
+      kStoreBytesPerMs * static_cast<double>(world.workers.size()) / world.store.get_slowdown();
+  const double link_bytes_per_ms = kLinkBytesPerMs * static_cast<double>(verifier_count);
+  return std::llround(1.05 * static_cast<double>(world.input.get_record_count() * kRecordSize) /
+                      std::min(store_bytes_per_ms, link_bytes_per_ms));
 }
 
 void stall_disks_in_reduce(World& world, int64_t duration_ms) {
@@ -104,11 +137,8 @@ void restart_all_but_full_worker(World& world) {
 
 // Checks that each of the host's runs, and no other, is computed exactly once more.
 void destroy_host(World& world, const Host& host) {
-  size_t run_count = 0;
-  for (ModelWorker* worker : host.workers) {
-    for (const auto& [run_set_id, runs] : worker->get_disk().runs) run_count += runs.size();
-    worker->kill_process(/*is_silent=*/true);
-  }
+  const uint64_t run_count = count_runs(host.workers);
+  for (ModelWorker* worker : host.workers) worker->kill_process(/*is_silent=*/true);
   wait_for_event(world, "commit_started");
   const uint64_t rerun_count = world.waste.compute_totals().map_rerun_count;
   world.checker.check_condition(
@@ -138,12 +168,12 @@ void destroy_one_of_unequal_hosts(World& world) {
 
 void kill_worker_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
-  world.workers[1]->kill_process(/*is_silent=*/false);
+  select_victim(world, 1).kill_process(/*is_silent=*/false);
 }
 
 void slow_one_disk_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
-  world.workers[1]->get_hardware().disk.set_slowdown(50);
+  select_victim(world, 1).get_hardware().disk.set_slowdown(50);
 }
 
 void run_worker_briefly(World& world, ModelWorker& worker) {
@@ -155,16 +185,16 @@ void run_worker_briefly(World& world, ModelWorker& worker) {
 
 void starve_worker_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
-  run_worker_briefly(world, *world.workers[1]);
+  run_worker_briefly(world, select_victim(world, 1));
 }
 
 constexpr int64_t kShortPauseMs = 3000;
 
 void combine_faults_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
-  world.workers[1]->get_hardware().disk.set_slowdown(20);
+  select_victim(world, 1).get_hardware().disk.set_slowdown(20);
   world.loop.sleep_for(10'000);
-  block_inbound_fetches(world, *world.workers[2], kForeverMs);
+  block_inbound_fetches(world, select_victim(world, 2), kForeverMs);
   world.loop.sleep_for(15'000);
   for (const auto& worker : world.workers)
     world.loop.pause_process(worker->get_process(), kShortPauseMs);
@@ -360,7 +390,7 @@ void slow_disks_under_large_stream(World& world) {
 
 void stall_one_disk_in_query(World& world) {
   wait_for_event(world, "QUERY_TASK");
-  world.workers[1]->get_hardware().disk.stall_for(kForeverMs);
+  select_victim(world, 1).get_hardware().disk.stall_for(kForeverMs);
   wait_for_event(world, "worker_avoided");
 }
 
@@ -397,10 +427,17 @@ void break_link_among_three_workers(World& world) {
 void partition_workers_briefly(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   const std::vector<ModelWorker*> workers = get_all_workers(world);
+  const uint64_t first_run_count = count_runs(Workers(workers).first(2));
+  const uint64_t second_run_count = count_runs(Workers(workers).last(2));
   isolate_workers(world, Workers(workers).first(2), 22'000, /*cuts_coordinators=*/false);
   wait_for_event(world, "commit_started");
-  world.checker.check_condition(world.waste.compute_totals().map_rerun_count >= 30,
-                                "no side lost its runs");
+  const uint64_t rerun_count = world.waste.compute_totals().map_rerun_count;
+  world.checker.check_condition(
+      rerun_count == first_run_count || rerun_count == second_run_count,
+      "the reruns are not those of one side:",
+      fmt::format("map_rerun_count={} first_run_count={} second_run_count={}", rerun_count,
+                  first_run_count, second_run_count));
+  world.event_counts[kVictimRunEvent] = rerun_count;
 }
 
 // Other reducers read from worker 0 between the two faults.
@@ -431,7 +468,13 @@ void revoke_range_during_drain(World& world) {
     job = world.checker.find_logged_job(world.clients.front()->get_job_id());
   }
   RS_CHECK(world.storage.delete_file(job->accepted_files().begin()->second.url()).ok());
-  wait_for_event(world, "commit_started");
+  // The map gains no time from the read-back, which lies between the reduce phase and the commit.
+  while (!world.has_commit_started) {
+    if (is_any_verification_running(world)) {
+      for (ModelWorker* worker : find_mappers(world)) worker->get_hardware().processor.stall_for(1);
+    }
+    world.loop.sleep_for(1);
+  }
   world.checker.check_condition(is_any_map_running(world), "the drain ended before the commit");
   wait_for_event(world, "REDUCE_TASK");
   wait_for_event(world, "commit_started");
@@ -490,8 +533,8 @@ std::span<const Scenario> get_scenarios() {
        .shape = make_shape(32, 256, 2),
        .inject_faults = slow_store_in_map,
        .max_seconds = 120,
-       .max_verification_seconds = 83,
-       .excess_seconds = 64},
+       .excess_seconds = 64,
+       .verifier_count = 32},
       {.name = "saturated-cpus",
        .description = "All processors are 20 times slower, and heartbeats up to 3 s late",
        .shape = make_shape(32, 256, 2),
@@ -555,7 +598,7 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = kill_worker_in_reduce,
        .max_seconds = 24,
        .max_verification_seconds = 6,
-       .max_map_rerun_count = 16,
+       .max_map_rerun_count = 0,
        .range_count = 80},
       {.name = "slow-disk",
        .description = "One of 4 scratch disks is 50 times slower in the reduce phase",
@@ -563,7 +606,7 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = slow_one_disk_in_reduce,
        .max_seconds = 31,
        .max_verification_seconds = 6,
-       .max_map_rerun_count = 16,
+       .max_map_rerun_count = 0,
        .range_count = 80},
       {.name = "starved-worker",
        .description = "One of 4 workers runs for 10 ms in every 5 s of the reduce phase",
@@ -571,26 +614,26 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = starve_worker_in_reduce,
        .max_seconds = 33,
        .max_verification_seconds = 6,
-       .max_map_rerun_count = 16,
+       .max_map_rerun_count = 0,
        .range_count = 80},
       {.name = "long-job",
        .description = "A reference for the next",
        .shape = make_shape(16, 1600),
        .inject_faults = [](World&) {},
        .max_seconds = 107,
-       .max_verification_seconds = 35,
        .range_count = 320,
-       .excess_seconds = 27},
+       .excess_seconds = 27,
+       .verifier_count = 16},
       {.name = "combined-faults",
        .description =
            "Of 16 workers, one has a slow disk, one accepts no fetch, and all pause for 3 s",
        .shape = make_shape(16, 1600),
        .inject_faults = combine_faults_in_reduce,
        .max_seconds = 130,
-       .max_verification_seconds = 35,
-       .max_map_rerun_count = 36,
+       .max_map_rerun_count = 0,
        .range_count = 320,
-       .excess_seconds = 27},
+       .excess_seconds = 27,
+       .verifier_count = 16},
       {.name = "leader-power-loss",
        .description = "The leader of 40 workers loses power, and its successor starts at once",
        .shape = make_shape(40, 160),
@@ -703,7 +746,7 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = stall_one_disk_in_query,
        .max_seconds = 31,
        .max_verification_seconds = 6,
-       .max_map_rerun_count = 16,
+       .max_map_rerun_count = 0,
        .range_count = 80},
       {.name = "broken-link",
        .description = "Two of 3 workers cannot reach each other",
@@ -718,16 +761,16 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = partition_workers_briefly,
        .max_seconds = 69,
        .max_verification_seconds = 15,
-       .max_map_rerun_count = 32,
+       .max_map_rerun_count = 0,
        .range_count = 80},
       {.name = "links-broken-in-turn",
        .description = "One of 6 workers loses its link to a peer, and 30 s later to another",
        .shape = make_shape(6, 600),
        .inject_faults = break_two_links_in_turn,
        .max_seconds = 119,
-       .max_verification_seconds = 42,
        .range_count = 200,
-       .excess_seconds = 33},
+       .excess_seconds = 33,
+       .verifier_count = 3},  // The other three are isolated.
       {.name = "revocation-during-drain",
        .description = "The commit revokes a range while a drained worker's stream is mapped again",
        .shape = make_shape(16, 32),
@@ -755,23 +798,21 @@ void run_scenario(World& world, const Scenario& scenario) {
   loop.run_until(loop.get_time() + kTimeoutMs, [&] {
     if (is_verifying) verification_ms += loop.get_time() - last_event_ms;
     last_event_ms = loop.get_time();
-    is_verifying = std::ranges::any_of(world.workers, [](const auto& worker) {
-      return std::ranges::any_of(worker->get_tasks(), [](const ModelTask& task) {
-        return task.get_task().has_verify() && !task.is_aborted();
-      });
-    });
+    is_verifying = is_any_verification_running(world);
     return checker.has_violation() || client.has_succeeded() || world.has_job_failed;
   });
   const int64_t elapsed_ms = loop.get_time() - world.start_ms;
   const WasteChecker::Totals totals = world.waste.compute_totals();
+  const uint64_t victim_run_count = world.event_counts[kVictimRunEvent];
   fmt::print(
       "scenario={} state={} seconds={:.1f} maps={} map_attempts={} map_reruns={} reduces={} "
-      "reduce_attempts={} reexecuted_bytes={} optional_bytes={}\n",
+      "reduce_attempts={} reexecuted_bytes={} optional_bytes={} victim_runs={} "
+      "verification_ms={}\n",
       scenario.name,
       world.has_job_failed ? "FAILED" : proto::JobState_Name(client.get_status().state()),
       static_cast<double>(elapsed_ms) / 1000, totals.map_count, totals.map_attempt_count,
       totals.map_rerun_count, totals.reduce_count, totals.reduce_attempt_count,
-      totals.reexecuted_bytes, totals.optional_bytes);
+      totals.reexecuted_bytes, totals.optional_bytes, victim_run_count, verification_ms);
 
   checker.check_condition(client.has_succeeded(), "the job did not succeed");
   checker.check_condition(has_injected_faults, "the job ended before its faults");
@@ -782,15 +823,20 @@ void run_scenario(World& world, const Scenario& scenario) {
   checker.check_condition(
       elapsed_ms <= 1000 * max_total_seconds,
       "the job with its verification took longer than seconds:", std::to_string(max_total_seconds));
-  checker.check_condition(
-      verification_ms <= 1000 * scenario.max_verification_seconds,
-      "verification_ms exceeds max_verification_seconds:", std::to_string(verification_ms));
+  const int64_t max_verification_ms =
+      scenario.verifier_count > 0 ? compute_max_verification_ms(world, scenario.verifier_count)
+                                  : 1000 * scenario.max_verification_seconds;
+  checker.check_condition(verification_ms <= max_verification_ms, "the verification took too long:",
+                          fmt::format("verification_ms={} max_verification_ms={}", verification_ms,
+                                      max_verification_ms));
   checker.check_condition(2 * verification_ms <= elapsed_ms,
                           "most of the job was verification_ms:", std::to_string(verification_ms));
   if (scenario.max_map_rerun_count) {
     checker.check_condition(
-        totals.map_rerun_count <= *scenario.max_map_rerun_count,
-        "more maps reran than max_map_rerun_count:", std::to_string(*scenario.max_map_rerun_count));
+        totals.map_rerun_count <= victim_run_count + *scenario.max_map_rerun_count,
+        "too many maps reran:",
+        fmt::format("victim_run_count={} max_map_rerun_count={}", victim_run_count,
+                    *scenario.max_map_rerun_count));
   } else {
     check_rerun_limit(world, totals.map_rerun_count);
   }

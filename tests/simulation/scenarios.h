@@ -19,12 +19,15 @@ struct Scenario {
   // timeout would add.
   int64_t max_seconds;
   // Of the time in which a worker verifies a range. About 1.3 times what it takes today.
-  int64_t max_verification_seconds;
-  // Without it, at most 1% of the maps may rerun.
+  int64_t max_verification_seconds = 0;
+  // Besides one for each run of the faults' victims. Without it, at most 1% of the maps may rerun.
   std::optional<uint64_t> max_map_rerun_count;
   uint32_t range_count = 0;  // 0: the planner chooses.
   // By how much the whole job, with its verification, may exceed max_seconds.
   int64_t excess_seconds = 0;
+  // Required with excess_seconds, and replaces max_verification_seconds: the verification may take
+  // only the time that the store, or the links of this many workers, need for the output's bytes.
+  int64_t verifier_count = 0;
 };
 
 std::span<const Scenario> get_scenarios();
