@@ -179,3 +179,16 @@ Five reducers need 20, and so a limit of about 48,000 files. A few missing permi
 because late requests miss the sweep. With 400 real workers of 2 GiB whose reads were blocked, a reducer had 409
 descriptors instead of 273, at a peak RSS of 33 MiB both times. Those were Unix sockets; TLS was not measured.
 25 hosts take 242 minutes for 40 TB, and 26 take 226.
+
+## The commit's read-back
+
+The model charged nothing for it. A verify task now costs GETs of 32 MiB on the store, the link and the CPUs, and
+`verify_cpu_cost` on its thread: `verify --output-only` took 0.49, 0.60 and 0.67 s of user time for 1 GB. The measured jobs had no read-back, so `--measured` leaves it out. With `--biased-sample`:
+
+| Data | Hosts | Minutes before | Minutes | Commit s, with its listing |
+|---|---|---|---|---|
+| 40 TB | 250 | 14.6 | 17.5 | 186 |
+| 40 TB, `--tick-ms 500` | 26; 27; 28 | 226 on 26 | 252; 239; 226 | 1,553; 1,532; 1,472 |
+| 400 TB, with the options above | 1,000 | 40 | 47 | 534 |
+
+The links bound it: 160 GB for each of 250 hosts take 160 s. The second read of recent input files is not modelled.

@@ -33,6 +33,7 @@ struct CostModel {
   double output_fraction = 1;         // and for the output files.
   // Keys are uneven in a way that the sample misses: it sees only the lower half of the order.
   bool has_biased_sample = false;
+  bool has_read_back = true;  // False only for a measured job whose commit did not read its output.
 
   uint32_t disk_count = 4;
   double disk_rate = 150e6;  // Of one disk.
@@ -49,6 +50,7 @@ struct CostModel {
   // CPU seconds per byte. Sorting and merging each use one thread.
   double sort_cpu_cost = 1.95e-9;
   double merge_cpu_cost = 1.95e-9;
+  double verify_cpu_cost = 0.6e-9;  // Of the read-back, without decompression.
   double get_cpu_cost = 0.6e-9;
   double put_cpu_cost = 0.6e-9;
   double exchange_cpu_cost = 1.2e-9;  // Per stored byte, at both ends together.

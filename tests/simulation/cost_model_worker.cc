@@ -13,8 +13,9 @@ namespace {
 
 constexpr uint64_t kScratchBytes = uint64_t{1} << 44;
 constexpr int kStepsPerStage = 8;
-constexpr uint64_t kMaxGetBytes = 64 * kMiB;  // As in src/storage/s3_storage.cc.
-constexpr int kMultipartRequestCount = 2;     // To create and to complete an upload.
+constexpr uint64_t kMaxGetBytes = 64 * kMiB;   // As in src/storage/s3_storage.cc.
+constexpr int kMultipartRequestCount = 2;      // To create and to complete an upload.
+constexpr double kVerifyGetBytes = 32 * kMiB;  // As in src/input/input_reader.cc.
 constexpr int64_t kMissingRunPollMs = 200;
 
 std::string create_key(uint64_t position) {
@@ -124,9 +125,9 @@ void CostModelWorker::start_task(const MessagePointer& message) {
   const proto::Task& task = message->task();
   const auto running = std::make_shared<RunningTask>(RunningTask{message});
   tasks_[task.attempt().attempt_id()] = running;
-  // A VerifyTask gets no steps, because the measured jobs had none.
   if (task.has_map() || task.has_sample()) plan_read_steps(*running);
   if (task.has_reduce()) plan_reduce_steps(*running);
+  if (task.has_verify() && costs_.has_read_back) plan_verify_steps(*running);
   for (const Step& step : running->steps) running->total_bytes += step.size_bytes;
   schedule_step(running,
                 task.attempt().kind() == proto::QUERY_TASK ? reserve_query(task.query()) : 0);
@@ -198,6 +199,14 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
     running.add_steps(Step::Kind::kPut, fetch.size_bytes, request_count);
     cluster_.put_request_count += request_count;
   }
+}
+
+void CostModelWorker::plan_verify_steps(RunningTask& running) {
+  const auto size_bytes = static_cast<double>(
+      running.message->task().verify().file().record_count() * CostModel::kRecordSize);
+  const double request_count = std::ceil(size_bytes * costs_.output_fraction / kVerifyGetBytes);
+  cluster_.get_request_count += std::llround(request_count);
+  running.add_steps(Step::Kind::kVerify, size_bytes, request_count);
 }
 
 const std::vector<uint64_t>& CostModelWorker::decode_cuts(const proto::Query& query) {
@@ -279,8 +288,7 @@ void CostModelWorker::run_step(const std::shared_ptr<RunningTask>& running) {
       task.has_reduce() && running->steps[running->step_index - 1].kind == Step::Kind::kFetch;
   if (follows_fetch && !cluster_.missing_runs.empty())
     return schedule_step(running, static_cast<double>(loop_.get_time() + kMissingRunPollMs));
-  const bool uses_store = step.kind == Step::Kind::kGet || step.kind == Step::Kind::kPut;
-  if (uses_store && compute_delay_ms(loop_, cluster_.store_recovery_time_ms) > 0)
+  if (step.uses_store() && compute_delay_ms(loop_, cluster_.store_recovery_time_ms) > 0)
     return schedule_step(running, cluster_.store_recovery_time_ms);
   ++running->step_index;
   running->finished_bytes += step.size_bytes;
@@ -297,10 +305,12 @@ double CostModelWorker::reserve_processor(double thread_seconds, double transfer
 
 // Returns the time at which the step is complete. It uses its resources concurrently.
 double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
-  if (step.kind == Step::Kind::kGet || step.kind == Step::Kind::kPut) {
-    const bool is_get = step.kind == Step::Kind::kGet;
+  if (step.uses_store()) {
+    const bool is_get = step.kind != Step::Kind::kPut;
+    const bool is_input = step.kind == Step::Kind::kGet;
     const double file_bytes =
-        step.size_bytes * (is_get ? costs_.input_fraction : costs_.output_fraction);
+        step.size_bytes * (is_input ? costs_.input_fraction : costs_.output_fraction);
+    const double thread_cpu_cost = is_get ? costs_.verify_cpu_cost : costs_.merge_cpu_cost;
     const double charged_bytes = file_bytes + step.request_count * costs_.store_request_bytes;
     SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
     return std::max(
@@ -308,7 +318,7 @@ double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
          link.reserve_time(loop_, file_bytes / costs_.link_rate),
          host_.store.reserve_time(
              loop_, charged_bytes / (is_get ? costs_.get_rate : costs_.put_rate) / host_.speed),
-         reserve_processor(is_get ? 0 : step.size_bytes * costs_.merge_cpu_cost,
+         reserve_processor(is_input ? 0 : step.size_bytes * thread_cpu_cost,
                            charged_bytes * (is_get ? costs_.get_cpu_cost : costs_.put_cpu_cost))});
   }
   const bool is_merge = step.kind == Step::Kind::kMergeChunks;

@@ -50,12 +50,16 @@ class CostModelWorker {
 
  private:
   struct Step {
-    enum class Kind { kGet, kSort, kMergeChunks, kFetch, kPut };
+    enum class Kind { kGet, kSort, kMergeChunks, kFetch, kPut, kVerify };
     Kind kind;
     double size_bytes;         // Of the records.
     double request_count = 0;  // To the store.
     KeyInterval interval;      // Of a fetch.
     int edge_count = 0;        // The cuts of a fetch that are no hints.
+
+    bool uses_store() const {
+      return kind == Kind::kGet || kind == Kind::kPut || kind == Kind::kVerify;
+    }
   };
   struct RunningTask {
     MessagePointer message;
@@ -81,6 +85,7 @@ class CostModelWorker {
   void start_task(const MessagePointer& message);
   void plan_read_steps(RunningTask& running);
   void plan_reduce_steps(RunningTask& running);
+  void plan_verify_steps(RunningTask& running);
   const std::vector<uint64_t>& decode_cuts(const proto::Query& query);
   void fill_query_result(const proto::Query& query, proto::TaskResult& result);
   double reserve_query(const proto::Query& query);

@@ -20,6 +20,7 @@ CostModel create_vm_costs(uint32_t host_count, uint32_t cpu_count, const FloorRa
                      .host_speed_ratio = 2,
                      .background_cpu_share = 0.1,
                      .page_cache_bytes = 4e9,
+                     .has_read_back = false,
                      .disk_count = 1,
                      .disk_rate = 2e9,
                      .seek_seconds = 0,
