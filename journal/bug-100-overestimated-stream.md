@@ -1,8 +1,6 @@
 # Bug 100: an overestimated stream fails the plan
 
-State: partly fixed
-
-Known issue: A compressed file that starts with more than 14 MiB of highly repetitive records can be estimated thousands of times too large, so small workers fail the job with `plan_impossible`. Raise `--memory`, or decompress that file.
+State: fixed
 
 Found by the model tester "public" (find 3), on 2b3457f.
 
@@ -16,20 +14,24 @@ A zstd stream of 91 MB that started with 1.1 MB of blank records was estimated a
 
 ## Fix
 
-While a sample of 1 MiB, or the one before it, compresses more than 64-fold, `measure_ratio` takes another, up to 16. The last one stands for the rest of the file. The result is at most the ratio of the first sample, which 1.2 used.
+If no plan is possible for an estimated size, `plan_job` plans for at most 64 times the stored size of each estimated file. The seal completes the plan for the measured size, as it does after any estimate.
 
-That limit repairs a regression that the model tester "scratch3" found in 6f75ccf (find 4). A stream had a first ratio just above 64, then 20 MB of blank records, then 90 MB of random ones. The 16th sample gave 2.9 TB (1.2: 8.6 GB), and no plan was possible.
+The estimate is better too. Of the sampled files whose first MiB compresses more than 64-fold, the largest gets further samples, up to 16, until two in a row compress less. The last one stands for the rest of the file, but the result is at most the first ratio. Without that limit, the model tester "scratch3" got 2.9 TB where 1.2 has 8.6 GB (find 4, on 6f75ccf).
 
-Rejected: a constant limit on the ratio, which would underestimate files that are repetitive throughout. Not attempted: a plan that does not enforce its limits on an estimate.
+At first every such file got further samples, and there was no second plan. Eight at once took 107 MB of the coordinator's memory. One at a time, 16 objects took 14 s instead of 2 s, and 492 s during an outage, as the model tester "core3" showed (find 3, on a08a8b1). A start of over 14 MiB of blank records still failed the plan.
 
-Long samples of eight files at once took 107 MB of the coordinator's memory, which `test_files_with_long_zstd_windows_are_read_one_at_a_time` caught. They now run one at a time.
+Rejected: a constant limit on every estimate, which would underestimate files that are repetitive throughout.
 
 ## Cost
 
-The coordinator decodes up to 16 MiB instead of 1 MiB of each sampled file with such a ratio. Other files cost no more.
+The coordinator reads one file of a listing again, and decodes up to 16 MiB of it. Input that really compresses more than 64-fold, and is too large for the workers' memory, now fails after its maps instead of before them. The size that `status` and `--dry-run` show for other files with a blank start is too high until they are mapped, as in 1.2.
 
 ## Tests
 
-`test_size_of_a_stream_that_starts_with_blank_records` in `tests/integration/test_size_estimates.py` had estimates of 167 and 18,500 times the size before. The original script passes. `test_stream_that_starts_with_20_mb_of_blank_records_is_planned` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
+In `tests/integration/test_size_estimates.py`:
 
-`test_blank_records_after_the_first_sample_do_not_raise_the_estimate` in `tests/integration/test_size_estimates.py` had an estimate of 33 GB for 22 MB in 6f75ccf.
+- `test_size_of_a_stream_that_starts_with_blank_records` had estimates of 167 and 18,500 times the size before.
+- `test_stream_that_starts_with_20_mb_of_blank_records_is_planned` failed with `plan_impossible` without the second plan. `test_several_streams_that_start_with_blank_records_are_planned` covers files without further samples.
+- `test_blank_records_after_the_first_sample_do_not_raise_the_estimate` had an estimate of 33 GB for 22 MB in 6f75ccf.
+
+The scripts of "public" and "core3" pass.

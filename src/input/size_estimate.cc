@@ -4,7 +4,6 @@
 #include <atomic>
 #include <cmath>
 #include <map>
-#include <mutex>
 #include <span>
 #include <utility>
 
@@ -24,7 +23,7 @@ using Files = std::vector<proto::InputFile*>;
 constexpr size_t kMaxSampledFileCount = kStorageConcurrency;
 // Ends within the eighth zstd block, so that the decoder has not yet read the ninth.
 constexpr uint64_t kSampleBytes = kMiB - 1;
-// Content with a higher ratio may be blank records before the real ones, so further samples follow.
+// A higher ratio may be that of blank records before the real ones.
 constexpr double kMaxUsualRatio = 64;
 constexpr size_t kMaxSamplesPerFile = 16;
 // Each half holds that much at the usual ratio of 4.
@@ -41,9 +40,7 @@ void set_content_bytes(proto::InputFile& file, uint64_t content_bytes, uint32_t 
 }
 
 // The decoder's window is on the heap, where only what it has decompressed becomes resident.
-// Only one caller at a time, which holds `long_sample_mutex`, takes more than one sample.
-Result<double> measure_ratio(const proto::InputFile& file, std::mutex& long_sample_mutex) {
-  std::unique_lock lock(long_sample_mutex, std::defer_lock);  // Outlives the window.
+Result<double> measure_ratio(const proto::InputFile& file, size_t max_sample_count) {
   std::vector<std::byte> buffer(kSampleBufferBytes);
   std::vector<std::byte> content(kSampleBytes);
   Prefetcher prefetcher({{&file, 0, kSampleBufferBytes / 2}}, buffer);
@@ -51,8 +48,7 @@ Result<double> measure_ratio(const proto::InputFile& file, std::mutex& long_samp
   StreamPosition position{};
   double ratio = 0;  // Of the last sample, which stands for the rest of the file.
   double first_ratio = 0;
-  for (size_t count = 0; count < kMaxSamplesPerFile; ++count) {
-    if (count == 1) lock.lock();
+  for (size_t count = 0; count < max_sample_count; ++count) {
     RS_RETURN_IF_ERROR(stream.read_content(content).status());
     const StreamPosition previous = std::exchange(position, stream.get_decoded_position());
     if (position.compressed_offset == previous.compressed_offset) break;
@@ -74,7 +70,6 @@ Result<double> measure_ratio(const proto::InputFile& file, std::mutex& long_samp
 Status extrapolate_sizes(const std::map<proto::Compression, Files>& groups, uint32_t record_size) {
   std::map<const proto::InputFile*, Result<double>> ratios;
   Files sampled_files;
-  std::mutex long_sample_mutex;
   for (const auto& [compression, files] : groups) {
     const size_t count = std::min(files.size(), kMaxSampledFileCount / groups.size());
     for (size_t index = 0; index < count; ++index) {
@@ -84,9 +79,19 @@ Status extrapolate_sizes(const std::map<proto::Compression, Files>& groups, uint
   RS_RETURN_IF_ERROR(
       run_in_parallel(sampled_files.size(), kStorageConcurrency, [&](size_t index, size_t) {
         Result<double>& ratio = ratios.at(sampled_files[index]);
-        ratio = measure_ratio(*sampled_files[index], long_sample_mutex);
+        ratio = measure_ratio(*sampled_files[index], /*max_sample_count=*/1);
         return keep_outage(ratio.status());
       }));
+  // Several long samples would cost a window each at once, or their requests in turn.
+  const auto largest =
+      std::ranges::max_element(sampled_files, {}, [&](const proto::InputFile* file) {
+        const double ratio = ratios.at(file).value_or(0);
+        return ratio > kMaxUsualRatio ? ratio * static_cast<double>(file->compressed_bytes()) : 0;
+      });
+  if (largest != sampled_files.end() && ratios.at(*largest).value_or(0) > kMaxUsualRatio) {
+    ratios.at(*largest) = measure_ratio(**largest, kMaxSamplesPerFile);
+    RS_RETURN_IF_ERROR(keep_outage(ratios.at(*largest).status()));
+  }
   for (const auto& [compression, files] : groups) {
     double stored_bytes = 0;
     double content_bytes = 0;

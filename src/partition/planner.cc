@@ -65,6 +65,9 @@ constexpr double kMaxPlannedSizeError = 0.125;
 // estimate of the input was wrong by more than this factor.
 constexpr uint64_t kMaxRangeSizeFactor = 2;
 
+// An estimate beyond this ratio may rest on blank records at a file's start, so it fails no plan.
+constexpr uint64_t kMaxPlausibleRatio = 64;
+
 // n samples per part give a relative size error of 1 / sqrt(n).
 constexpr uint64_t kPreferredSamplesPerPart = 2500;
 constexpr uint64_t kMinSamplesPerPart = 40;
@@ -327,7 +330,8 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
   return plan;
 }
 
-uint64_t estimate_run_count(const proto::JobRecord& job, const std::vector<proto::Split>& splits) {
+uint64_t estimate_run_count(const proto::JobRecord& job, const std::vector<proto::Split>& splits,
+                            double input_fraction) {
   const proto::PinnedInputs inputs(job);
   uint64_t run_count = 0;
   for (const proto::Split& split : splits) {
@@ -335,8 +339,8 @@ uint64_t estimate_run_count(const proto::JobRecord& job, const std::vector<proto
     for (const proto::Extent& extent : get_split_extents(inputs, split)) {
       size_bytes += estimate_extent_bytes(extent);
     }
-    run_count +=
-        divide_rounding_up(size_bytes, split.run_record_count() * job.request().record_size());
+    run_count += divide_rounding_up(static_cast<uint64_t>(std::ceil(input_fraction * size_bytes)),
+                                    split.run_record_count() * job.request().record_size());
   }
   return run_count;
 }
@@ -357,6 +361,40 @@ ClusterCapacity get_capacity(const proto::JobRecord& job,
     cluster.output_buffer_bytes = job.plan().output_buffer_bytes();
   }
   return cluster;
+}
+
+uint64_t sum_plausible_bytes(const proto::JobRecord& job) {
+  const proto::PinnedInputs inputs(job);
+  uint64_t sum = 0;
+  for (const proto::InputFile& file : inputs.get_files()) {
+    sum += file.is_size_estimated()
+               ? std::min(file.size_bytes(), kMaxPlausibleRatio * file.compressed_bytes())
+               : file.size_bytes();
+  }
+  return std::min(sum, job.input_bytes());
+}
+
+// Plans as if the input had `input_bytes`.
+Result<proto::PlanChange> plan_input(const proto::JobRecord& job, const sort::RecordLayout& layout,
+                                     const std::vector<WorkerCapacity>& workers,
+                                     bool force_map_merge, uint64_t input_bytes) {
+  proto::PlanChange change;
+  const uint64_t record_count = std::max<uint64_t>(input_bytes / layout.get_record_size(), 1);
+  const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
+  uint32_t merge_fan_in = 0;
+  std::vector<proto::Split> splits = plan_splits(
+      job, choose_split_sizes(job, layout, cluster, record_count, force_map_merge, merge_fan_in));
+  change.mutable_added_splits()->Add(splits.begin(), splits.end());
+  if (keeps_plan(job)) return change;
+  splits.insert(splits.end(), job.splits().begin(), job.splits().end());
+  const double input_fraction =
+      input_bytes < job.input_bytes() ? 1.0 * input_bytes / job.input_bytes() : 1;
+  const uint64_t run_count = estimate_run_count(job, splits, input_fraction);
+  RS_ASSIGN_OR_RETURN(*change.mutable_plan(),
+                      create_plan(job.request(), layout, cluster, record_count, run_count,
+                                  /*stored_bytes=*/0, /*preferred_range_count=*/0));
+  change.mutable_plan()->set_merge_fan_in(merge_fan_in);
+  return change;
 }
 
 }  // namespace
@@ -381,20 +419,11 @@ Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::Reco
     change.mutable_plan();
     return change;
   }
-  const uint64_t record_count = std::max<uint64_t>(job.input_bytes() / layout.get_record_size(), 1);
-  const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
-  uint32_t merge_fan_in = 0;
-  std::vector<proto::Split> splits = plan_splits(
-      job, choose_split_sizes(job, layout, cluster, record_count, force_map_merge, merge_fan_in));
-  change.mutable_added_splits()->Add(splits.begin(), splits.end());
-  if (keeps_plan(job)) return change;
-  splits.insert(splits.end(), job.splits().begin(), job.splits().end());
-  RS_ASSIGN_OR_RETURN(
-      *change.mutable_plan(),
-      create_plan(job.request(), layout, cluster, record_count, estimate_run_count(job, splits),
-                  /*stored_bytes=*/0, /*preferred_range_count=*/0));
-  change.mutable_plan()->set_merge_fan_in(merge_fan_in);
-  return change;
+  Result<proto::PlanChange> planned =
+      plan_input(job, layout, workers, force_map_merge, job.input_bytes());
+  if (planned.ok() || !job.is_size_estimated()) return planned;
+  // The seal completes the plan for the measured size.
+  return plan_input(job, layout, workers, force_map_merge, sum_plausible_bytes(job));
 }
 
 Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,

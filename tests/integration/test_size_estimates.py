@@ -35,3 +35,24 @@ def test_blank_records_after_the_first_sample_do_not_raise_the_estimate(cluster)
     cluster.start(2)
     cluster.wait_for_job(job_id)
     check_output(job)
+
+
+def test_stream_that_starts_with_20_mb_of_blank_records_is_planned(cluster):
+    records = np.vstack([np.zeros((200_000, 100), np.uint8), make_random_records(900_000)])
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
+    cluster.start(2)
+    job = Job(cluster.storage, records, key="0:28")
+    status = cluster.run_job(job, expected_status=None)
+    assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+def test_several_streams_that_start_with_blank_records_are_planned(cluster):
+    parts = [np.vstack([np.zeros((11_000, 100), np.uint8), make_random_records(150_000, seed=seed)])
+             for seed in range(4)]
+    for index, part in enumerate(parts):
+        cluster.storage.write_file(f"input/{index}.dat.zst", compress_zstd(part.tobytes()))
+    cluster.start(2)
+    job = Job(cluster.storage, np.vstack(parts), key="0:28", options=("--duplicate-files", "keep"))
+    cluster.run_job(job)
+    check_output(job)

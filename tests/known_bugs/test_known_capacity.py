@@ -3,13 +3,11 @@
 import os
 import time
 
-import numpy as np
-
 from support.checker import check_output
-from support.compressors import compress_gzip, compress_zstd
+from support.compressors import compress_gzip
 from support.known_bug import expect_bug, mark_known_bug
 from support.process import wait_until
-from support.records import Job, create_job, make_random_records
+from support.records import create_job, make_random_records
 
 KEY = "0:10"
 
@@ -74,18 +72,6 @@ def test_runs_of_an_omitted_stream_do_not_exhaust_scratch(cluster):
         "input/bad.dat.gz", compress_gzip(make_random_records(150_000, seed=2).tobytes())[:-30])
     cluster.start(1, "--scratch-limit", "20MB", memory="32MiB")
     check_success_without_shortage(cluster, job)
-
-
-@mark_known_bug(100)
-def test_stream_that_starts_with_20_mb_of_blank_records_is_planned(cluster):
-    records = np.vstack([np.zeros((200_000, 100), np.uint8), make_random_records(900_000)])
-    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
-    cluster.start(2)
-    job = Job(cluster.storage, records, key="0:28")
-    status = cluster.run_job(job, expected_status=None)
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
 
 
 @mark_known_bug(117)
