@@ -14,13 +14,15 @@ A host froze just before `drain` and then died, or its disk was read-only. `work
 
 ## Fix
 
-The worker answers `exit` with a `DrainResult` after the deletion, and waits for the coordinator to close the session. Only a result without an error makes it `drained`. A failed listing, `lstat` or `unlink` is an error, and so is a scratch directory that was unmounted or moved. The worker then exits with status 1, and is listed as `lost` with the path and the cause as its `problem`.
+The worker answers `exit` with a `DrainResult` after the deletion, and waits for the coordinator to close the session. Only a result without an error makes it `drained`. A failed listing, `lstat` or `unlink` is an error, and so is a scratch directory that was unmounted or moved. The worker then exits with status 5, and is listed as `lost` with the path and the cause as its `problem`.
+
+At first that status was 1. The model tester "operator3" found that `cluster`, and by reading the service file, then restarted the worker, which rejoined without its `problem` (find 2, on 6491d93). Neither restarts it after status 5. `test_cluster_does_not_restart_a_worker_whose_drain_has_failed` covers `cluster`.
 
 Rejected: keeping such a worker `draining` and retrying. A disk that has turned read-only does not recover, so a script that waits for the drain would never end.
 
 ## Cost
 
-One new message in the protocol. If the session breaks during the deletion, the worker is listed as `lost` although its disk is empty. A service manager restarts a worker that exits with status 1.
+One new message in the protocol. If the session breaks during the deletion, the worker is listed as `lost` although its disk is empty.
 
 ## Tests
 

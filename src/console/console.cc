@@ -32,6 +32,7 @@ void write_line(std::FILE* stream, std::string line) {
 }  // namespace
 
 ExitStatus get_exit_status(const Status& status) {
+  if (get_attached_reason(status) == kReasonDrainIncomplete) return ExitStatus::kDrainIncomplete;
   switch (status.code()) {
     case StatusCode::kOk:
       return ExitStatus::kSuccess;

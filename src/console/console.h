@@ -17,7 +17,8 @@ enum class ExitStatus : uint8_t {
   kFailure = 1,
   kInvalidUsage = 2,
   kUnknown = 3,
-  kDrained = 4,  // Only of `worker --supervised`.
+  kDrained = 4,          // Only of `worker --supervised`.
+  kDrainIncomplete = 5,  // A drained worker could not delete its runs, and must not be restarted.
 };
 
 ExitStatus get_exit_status(const Status& status);

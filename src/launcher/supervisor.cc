@@ -178,6 +178,9 @@ void Supervisor::handle_exit(Child& child, int wait_status, const std::string& d
   if (wait_status == W_EXITCODE(static_cast<int>(console::ExitStatus::kDrained), 0)) {
     return options_.on_exit(child.options.name + " is drained and is not restarted");
   }
+  if (wait_status == W_EXITCODE(static_cast<int>(console::ExitStatus::kDrainIncomplete), 0)) {
+    return options_.on_exit(description + "; it is not restarted");
+  }
   const Clock::time_point now = Clock::now();
   if (now - child.start_time >= kStableRunTime) {
     child.has_been_stable = true;

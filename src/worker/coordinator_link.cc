@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "base/logging.h"
+#include "base/refusal_reason.h"
 #include "base/threads.h"
 #include "proto/client.pb.h"
 #include "rpc/message_connection.h"
@@ -81,7 +82,8 @@ class CoordinatorLink {
         std::this_thread::sleep_for(backoff_.take_delay());
       }
     }
-    return drain_status_;
+    return drain_status_.ok() ? drain_status_
+                              : attach_reason(drain_status_, kReasonDrainIncomplete);
   }
 
  private:

@@ -42,8 +42,23 @@ def test_worker_that_cannot_delete_its_runs_is_listed_as_lost(cluster, command, 
     assert list(disk.glob("*/*.run"))
     assert status["state"] == "lost"
     assert cause in status["problem"] and str(mount_point) in status["problem"]
-    assert worker.wait_for_exit() == 1
+    assert worker.wait_for_exit() == 5
     assert cause in worker.read_log()
+
+
+def test_cluster_does_not_restart_a_worker_whose_drain_has_failed(cluster):
+    cluster.start_coordinator()
+    host = cluster.start_process("cluster", "--directory", cluster.directory / "host", "--workers",
+                                 1, "--memory", "16MiB", *cluster.get_coordinator_option())
+    [status] = wait_until(cluster.list_workers, "the worker joins")
+    prepare_job(cluster)
+    [directory] = cluster.directory.glob("host/scratch/worker-0/*")
+    directory.rename(cluster.directory / "moved")
+    cluster.run_client("drain", status["worker_id"])
+    host.wait_for_log("worker-0.*restart")
+    assert "is not restarted" in host.read_log() and str(directory) in host.read_log()
+    [status] = cluster.list_workers()
+    assert status["state"] == "lost" and str(directory) in status["problem"]
 
 
 def test_worker_that_dies_before_it_deletes_its_runs_is_listed_as_lost(cluster):
