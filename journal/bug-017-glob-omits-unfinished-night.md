@@ -33,6 +33,8 @@ The model tester "readers" found two more regressions:
 
 The model tester "merges" (find 1) showed that the exemption for an accepted job sorted a file into two nights: a preparation has the same marker, and its publishing command lists the input again. Only the coordinator can tell the two apart, so the client now sends its refusal with the request, as `listing_refusal`. The coordinator takes it for the result of the listing. Such a request still attaches to a queued or running job, but creates or continues none.
 
+The model tester "clients3" (find 7, on 6491d93) showed that a POSIX glob missed a night that committed during the listing: the output did not exist yet, and its staging directory no longer did. Python now lists the staging directories first. The program reads the directory a second time if a hidden entry has vanished. Both tests of `tests/faults/test_glob_during_commit.py` failed before. By reading, the program can still miss both names if the whole commit falls between two `getdents` calls of a large directory.
+
 ## Cost
 
 One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for each match, and on S3 one listing for each match without a manifest. A merge on S3 is now refused while a matching job is unfinished, as on POSIX. A request has one more field, and the refusal of a glob needs the coordinator. Release 1.2 reads published outputs as before.

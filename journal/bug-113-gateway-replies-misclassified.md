@@ -31,6 +31,8 @@ Its finds 7 to 9: behind that gateway every Python read failed; Python did not r
 
 The model tester "review2" found a remainder, which is not attempted. Behind a gateway that refuses listings and answers for an absent key with 400, 405 or 410, `read` warns of a late output that does not exist, and Python fails (find 6, a regression). `test_gateway_that_refuses_absent_keys_invents_no_late_output` is an expected failure for it.
 
+The model tester "clients3" (find 8, on 6491d93) showed that Python repeated neither a truncated listing that was its first request, nor a HEAD whose header ended early. Two tests in `test_s3_clients.py` failed before.
+
 ## Cost
 
 No further request to Amazon S3 or MinIO. Without request ids, one GET for each HEAD of an absent key. Without `Content-Length`, one HEAD for each document. A web server that is mistaken for the endpoint is retried for 30 s, and a gateway must pass on the store's 404.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If a missing file is overwritten by another file of its name, a late output of that night, the next night of a cumulative input, or a merge that reads only missing names passes for its repair, and the warning ends. Give each delivery its own name or a dated directory, or read each night alone to see its warnings.
+Known issue: If a missing file is overwritten by another file of its name, a late output of that night, the next night of a cumulative input, or a merge that reads only missing names passes for its repair, and the warning ends. So does the late output of a later night at the same output URL, for a late file that only a merge has found. Give each delivery its own name or a dated directory, or read each night alone to see its warnings.
 
 Found by the model tester "connectors" (find 1), on 2b3457f.
 
@@ -22,6 +22,8 @@ The remaining gaps are closed by recording facts instead of guessing from URLs:
 - A job that only named the missing file no longer counts. It cannot be told from the next night of a depot with one file, and a lost warning is worse than a false one.
 - A manifest records each late file's size, version and night in `late_file_details`. A source with that version is the file, whichever job sorted it. Any other version falls under the rule for omitted files, also in a merge.
 - A merge kept one entry for each URL, so the repair of one night ended the warning of another. It now keeps one for each night.
+
+The model tester "clients3" (find 4, on 6491d93) reused the output URL too: a merged night's omitted file was hidden by the late output of a later night at that URL. An inherited entry now has the `job_id` of the output that lacked the file, and a job that excluded another job at that URL is not its repair. Both forms of `test_later_night_at_the_url_of_a_merged_night_does_not_hide_its_missing_file` failed before. A late file that the merge found by itself has no known owner, and stays open, with an expected failure. Requiring its exact version was rejected, since every upload that was still growing would then warn permanently.
 
 ## What has no fix
 

@@ -16,6 +16,8 @@ The job fails within a second, naming a path that the other hosts can write.
 
 Unwritable output on three workers fails a job only if they are on three hosts, or no other host has a usable worker.
 
+The model tester "clients3" (find 9, on 6491d93) found the same for `verify --coordinator`. Its tasks now follow that rule too. `test_verification_outlasts_one_host_that_cannot_read_the_output` got exit status 1 before.
+
 ## Cost
 
 If no host can write, the task waits for a slot on up to two further hosts.

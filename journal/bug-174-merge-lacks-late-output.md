@@ -22,6 +22,8 @@ The model tester "warnings2" (find 4) showed that a merge stayed silent where a 
 
 Find 8 was a regression: a merge that read a late output's source from an archive listed it as late. The merge's plain files are now compared with those sources by content.
 
+The model tester "clients3" (find 10, on 6491d93) showed that readers and merges ignored a late output whose `stat` failed, or that was a link to an absent disk. Such a name now counts as a late output. `test_late_output_that_is_a_link_to_an_absent_disk_is_reported` failed before. Not changed: an error of `readlink` on a linked night hides the late outputs beside its further paths.
+
 ## Cost
 
 Each listing of a merge's input lists the parent of each first output once more, and reads the input lists of the late outputs that it lacks. If it lacks one, it lists the parent a second time, and compares its plain files as a late check does.

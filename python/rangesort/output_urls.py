@@ -94,7 +94,8 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
                     url if _is_s3_url(url) else os.path.realpath(url)) in output_urls:
                 continue
             try:
-                is_finished = _has_file(parent, f"{name}/{MANIFEST_NAME}")
+                is_broken_link = os.path.islink(url) and not os.path.exists(url)
+                is_finished = is_broken_link or _has_file(parent, f"{name}/{MANIFEST_NAME}")
             except PermissionError:
                 # S3 denies the request for an absent key to a client that may not list it.
                 is_finished = is_listed

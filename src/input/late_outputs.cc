@@ -42,9 +42,12 @@ Result<std::vector<std::string>> list_late_output_urls(const std::string& parent
       parent_url,
       {prefix, is_selected, /*is_shallow=*/true, /*needs_only_names=*/true, /*is_optional=*/true});
   std::vector<std::string> candidates;
+  std::vector<std::string> urls;
   if (entries.ok()) {
     for (const Entry& entry : *entries) {
       if (entry.type == Entry::Type::kDirectory) candidates.push_back(entry.file.url);
+      // A broken link, or an entry whose attributes are unreadable, may hold records.
+      if (entry.type == Entry::Type::kUnknown) urls.push_back(entry.file.url);
     }
   } else if (is_s3_url(parent_url) ? !absl::IsUnavailable(entries.status())
                                    : absl::IsPermissionDenied(entries.status()) ||
@@ -58,7 +61,6 @@ Result<std::vector<std::string>> list_late_output_urls(const std::string& parent
   } else {
     return entries.status();
   }
-  std::vector<std::string> urls;
   for (std::string& url : candidates) {
     const Status status = storage::pin_file(storage::join_url(url, output::kManifestName)).status();
     // Where listings are refused, an absent key gets a 403 from S3, or a gateway's own 404.

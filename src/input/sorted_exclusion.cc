@@ -9,9 +9,11 @@
 #include "base/compressed_name.h"
 #include "base/late_output.h"
 #include "base/runtime.h"
+#include "base/s3_url.h"
 #include "input/excluded_outputs.h"
 #include "input/file_digest.h"
 #include "input/file_names.h"
+#include "input/input_errors.h"
 #include "input/range_copies.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
@@ -154,7 +156,12 @@ class SortedExclusion {
     if (match.relation != Relation::kEqual && classify_file(file) == NameKind::kUpload)
       return false;
     if (!match.error.ok()) {
-      selection_.bad_files.try_emplace(file.url(), match.error);
+      // A gateway may refuse one request with any status, so check_files must read the file again.
+      const bool is_refused_request = is_s3_url(url) && absl::IsInvalidArgument(match.error) &&
+                                      !is_malformed_input(match.error);
+      selection_.bad_files.try_emplace(
+          url, is_refused_request ? change_error_code(match.error, StatusCode::kPermissionDenied)
+                                  : match.error);
       file.set_is_refused(true);
     }
     if (match.relation == Relation::kDifferent) {

@@ -7,6 +7,7 @@ from support.checker import check_output
 from support.gated_job import GatedJob
 from support.hosts import make_host_name_prefix
 from support.namespace import Namespace
+from support.outputs import get_output_url
 from support.process import wait_until
 from support.records import create_job, make_random_records
 from test_scratch_disks import create_random_job, prepare_job
@@ -73,6 +74,25 @@ def test_job_outlasts_one_host_that_cannot_write_the_output(cluster, storage):
     healthy_worker.resume()
     status = cluster.wait_for_job(gated.job_id, expected_status=None)
     assert status["state"] == "succeeded"
+
+
+def test_verification_outlasts_one_host_that_cannot_read_the_output(cluster, storage):
+    """A task reads up to 256 files, so the input has twelve tasks and the output four."""
+    job = create_job(storage, make_random_records(6000), "--ranges", 800, file_count=3000,
+                     key="0:10")
+    [healthy_worker] = cluster.start(1)
+    cluster.run_job(job)
+    gate = cluster.create_gate()
+    healthy_worker.restart(gate.make_rule("input.read"))
+    host = cluster.enter_context(Namespace("mount"))
+    host.run_command("mount", "-t", "tmpfs", "tmpfs", get_output_url(job))
+    cluster.start(4, prefix=make_host_name_prefix(host, "other-host"))
+    verification = cluster.start_process("verify", get_output_url(job),
+                                         *cluster.get_coordinator_option())
+    wait_until(lambda: cluster.read_logs().count("No such file") >= 8
+               or not verification.is_running(), "the tasks are retried")
+    gate.open()
+    assert verification.wait_for_exit() == 0
 
 
 def test_job_fails_once_the_small_worker_has_failed_too(cluster):

@@ -100,6 +100,7 @@ def test_merge_reports_a_second_late_output_despite_a_fault(tree, fault):
         expected_paths = ["sorted/night-late-2"]
     else:
         (directory / "night-late-3").symlink_to("absent")
+        expected_paths.insert(0, "sorted/night-late-3")
     job = tree.sort(["sorted/night", "sorted/night-late-1"], "month", ["in/a.dat", "in/1.dat"])
     assert read_manifest(job)["late_files"] == list(map(tree.get_url, expected_paths))
 
@@ -117,3 +118,11 @@ def test_link_may_be_in_a_directory_that_only_the_client_can_list(cluster, stora
     tree.write_files("in/b.dat")
     tree.sort(["in"], "sorted/night-late-1", ["in/b.dat"],
               ["--exclude-sorted", home_path / "night"])
+
+
+def test_late_output_that_is_a_link_to_an_absent_disk_is_reported(tree):
+    (tree.storage.root / "sorted/night-late-1").symlink_to("../absent/night-late-1")
+    assert "night-late-1" in "".join(list_warnings(tree.cluster, tree.get_url("sorted/night")))
+    merge = tree.create_job(["sorted/night"], "month")
+    tree.submit(merge, expected_status=0)
+    assert read_manifest(merge)["late_files"] == [tree.get_url("sorted/night-late-1")]
