@@ -315,16 +315,18 @@ lock_nights() {
 }
 
 # Finds the outputs of the window and of the nights that its jobs exclude, once no job can add one.
-# The job of an interrupted command is still running. That of `output_url` is continued instead.
+# The job of an interrupted command is still running, and one in commit_unknown can only be
+# published. That of `output_url` is continued instead.
 has_unfinished_job=false
 wait_for_outputs() {
   local unfinished_jobs offset job url has_waited=true
+  local states='queued|running|failed","error":\{"code":"commit_unknown'
   while $has_waited; do
     has_waited=false has_unfinished_job=false
     run_with_retries status --json "${client_options[@]}" ||
       exit_with_reply "$?" "the jobs of coordinator=$coordinator cannot be listed"
     unfinished_jobs=$(LC_ALL=C sed -E 's/\{"job_id":"/\n/g' <<<"$reply" | LC_ALL=C sed -nE \
-      's/^(\w+)","state":"(queued|running)".*"output":"(([^"\\]|\\.)*)".*/\1 \3/p')
+      's/^(\w+)","state":"('"$states"')".*"output":"(([^"\\]|\\.)*)".*/\1 \3/p')
     for ((offset = -2 * window_days; offset <= 2 * window_days; ++offset)); do
       find_outputs "$offset"
       while read -r job url; do
@@ -333,7 +335,8 @@ wait_for_outputs() {
         elif [[ ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]]; then
           echo "waiting for job_id=$job, which writes output=$url" >&2
           # Its night's check reports a failure.
-          run_quietly wait --json "$job" "${client_options[@]}" ${timeout:+"--timeout=$timeout"} || true
+          run_quietly wait --json --resume-commit "$job" "${client_options[@]}" \
+            ${timeout:+"--timeout=$timeout"} || true
           has_waited=true
         fi
       done <<<"$unfinished_jobs"

@@ -1,0 +1,76 @@
+"""A job that has failed with commit_unknown, and the commands that follow it."""
+
+import pytest
+
+from support.checker import check_output
+from support.commits import pause_leader_in_publication
+from support.nightly import Nights, split_records
+from support.records import create_job, make_records
+
+DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
+
+
+def fail_with_unknown_commit(cluster, job):
+    """Returns the job's id. The cause, note.txt, is still in its output."""
+    leader, job_id = pause_leader_in_publication(cluster, job, "publish.start")
+    leader.kill()
+    cluster.storage.write_file(f"{job.output}/note.txt", b"note")
+    cluster.start_coordinator()
+    assert cluster.wait_for_job(job_id, expected_status=3)["error"]["code"] == "commit_unknown"
+    cluster.coordinator_addresses.reverse()  # run_nightly uses only the first address.
+    cluster.start(1)
+    return job_id
+
+
+def fail_first_night(cluster, record_step):
+    """Delivers a copy of one of its files to the next night, with records in `record_step`."""
+    nights = Nights(cluster, "--duplicate-files", "skip")
+    records = nights.deliver_file(DAY, "a.dat")
+    nights.deliver_file(DAY, "b.dat")
+    job_id = fail_with_unknown_commit(cluster, nights.make_job(DAY).replace(records=records))
+    nights.deliver_file(NEXT_DAY, "a.dat")
+    cluster.storage.write_file(f"scans/{NEXT_DAY}/copy.dat",
+                               b"".join(split_records(records.tobytes())[::record_step]))
+    return nights, job_id
+
+
+@pytest.mark.parametrize("storage, record_step", [("s3", 1), ("posix", -1)], indirect=["storage"])
+def test_next_night_publishes_a_decided_night_first(cluster, storage, record_step):
+    nights, _ = fail_first_night(cluster, record_step)
+    storage.delete_file(f"sorted/{DAY}/note.txt")
+    results = [nights.sort_day(day, expected_status=(0, 2, 4)) for day in (NEXT_DAY, DAY)]
+    nights.check_outputs()
+    assert [result.returncode for result in results] == [0, 0]
+
+
+def test_next_night_names_the_cause_that_keeps_a_commit_unknown(cluster, storage):
+    nights, job_id = fail_first_night(cluster, record_step=1)
+    result = nights.sort_day(NEXT_DAY, expected_status=3, RANGESORT_NIGHTLY_ATTEMPTS="1")
+    assert job_id in result.stderr and "holds data that this job did not write" in result.stderr
+    assert nights.list_outputs() == []
+    storage.delete_file(f"sorted/{DAY}/note.txt")
+    nights.sort_day(DAY)
+    nights.sort_day(NEXT_DAY)
+    nights.check_outputs()
+
+
+def test_refusals_name_the_command_that_publishes_the_job(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    job_id = fail_with_unknown_commit(cluster, job)
+    storage.delete_file("output/note.txt")
+    for arguments, expected_status in [
+            (("cancel", job_id), 1),
+            (("submit", *job.get_options(), "--exclude", "scans-000001.dat"), 2)]:
+        error = cluster.run_client(*arguments, expected_status=expected_status)["error"]
+        assert "wait --resume-commit" in error["message"]
+    cluster.wait_for_job(job_id, expected_status=3)
+    assert cluster.run_client("wait", "--resume-commit", job_id)["state"] == "succeeded"
+    check_output(job)
+
+
+def test_job_without_a_decision_is_not_resumed(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    cluster.start(1, faults="output.create=enospc")
+    job_id = cluster.run_job(job, expected_status=1)["job_id"]
+    cluster.run_client("wait", "--resume-commit", job_id, expected_status=1)
+    assert "resumed" not in str(cluster.run_client("events", job_id))
