@@ -89,6 +89,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [depot-files-on-vms](depot-files-on-vms.md): 500 GB of depot files, 10 and 40 TB, and what they changed.
 - [projection](projection.md): the cost model for 40 and 400 TB. Its separate plan above 8.6 TB is **replaced** by one planner.
 - [cost-of-fixes](cost-of-fixes.md): the fixes since release 1.2, timed against it.
+- [contradictions](contradictions.md): statements of the manual of 1.2 that contradicted each other.
 - [measurements-1.1](measurements-1.1.md): the full tables up to release 1.1.
 
 ## Bugs
@@ -196,7 +197,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | open |
 | [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | open |
 | [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | open |
-| [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | partly fixed |
+| [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | fixed |
 | [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | fixed |
 | [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | fixed |
 | [103](bug-103-named-link-loses-extension.md) | A named link to a compressed file is refused | fixed |
@@ -261,12 +262,12 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | fixed |
 | [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
 | [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
-| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | partly fixed |
+| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | fixed |
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | fixed |
-| [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | partly fixed |
+| [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | open |
 | [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
 | [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | partly fixed |
 | [173](bug-173-late-outputs-of-linked-night.md) | --exclude-sorted misses the late outputs of a night that is a symbolic link | partly fixed |
@@ -274,12 +275,17 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
 | [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
 | [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | partly fixed |
-| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | partly fixed |
+| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
 | [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | partly fixed |
 | [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | open |
 | [183](bug-183-interrupted-call-is-permanent.md) | An interrupted system call counts as a permanent error | fixed |
-| [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | open |
-| [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | open |
-| [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | open |
+| [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | partly fixed |
+| [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | fixed |
+| [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | fixed |
+| [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | fixed |
+| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | fixed |
+| [189](bug-189-outage-marks-worker-as-failed.md) | A brief outage makes a healthy worker count as failed | fixed |
+| [190](bug-190-verification-waits-for-job.md) | A verification waits for a running job's whole phase | fixed |
+| [191](bug-191-gateway-reply-omits-late-file.md) | One gateway reply makes a late job omit an intact file | fixed |

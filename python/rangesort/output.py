@@ -36,8 +36,8 @@ class SortedOutput:
 
     Raises FileNotFoundError if a URL holds no manifest, and ValueError if the outputs differ in
     key or record size, or hold a source file twice and `duplicate_files` is not "keep". Issues
-    OutputWarning if they may lack input records. Open it again in each process, with its
-    `pinned_urls`.
+    OutputWarning if their manifests or late outputs show that they may lack input records. Open it
+    again in each process, with its `pinned_urls`.
     """
 
     def __init__(self, url: str | os.PathLike[str], *more_urls: str | os.PathLike[str],
