@@ -312,6 +312,9 @@ void apply_log_record(const LogRecord& record, PersistentState& state) {
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
     (*state.mutable_drained_incarnations())[worker_id] = incarnation;
   }
+  for (const auto& [worker_id, verdict] : record.slow_verdicts()) {
+    (*state.mutable_slow_verdicts())[worker_id] = verdict;
+  }
   if (record.has_departed_worker_id()) {
     auto& ids = *state.mutable_worker_ids();
     ids.erase(std::remove(ids.begin(), ids.end(), record.departed_worker_id()), ids.end());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory_layout.h"
+#include "proto/persistent_state.h"
 #include "scheduler/jobs/published_job.h"
 
 namespace rangesort::scheduler {
@@ -106,6 +107,7 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
   const proto::Attempt& identity = result.attempt();
   end_attempt(worker, identity.attempt_id(), &result);
   delete_dropped_runs(context_, cluster_.workers, worker.index, result);
+  if (identity.kind() == proto::MAP_TASK && !result.has_failure()) keep_late_result(result);
   if (identity.kind() != proto::REDUCE_TASK) return;
   registry_.get_cleanup().repeat_cleanup(identity.job_id());
   if (result.has_failure()) return;
@@ -118,6 +120,16 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
     proto::CoordinatorMessage message;
     message.set_acknowledged_attempt_id(id);
     context_.send_message(session_id, std::move(message));
+  });
+}
+
+void Dispatcher::keep_late_result(const proto::TaskResult& result) {
+  const std::string& job_id = result.attempt().job_id();
+  if (execution_ && execution_->get_job().job_id() == job_id) return;
+  late_results_[job_id].push_back(result.split());
+  std::erase_if(late_results_, [&](const auto& entry) {
+    const proto::JobRecord* job = proto::find_job(context_.get_state(), entry.first);
+    return job == nullptr || job->released();
   });
 }
 
@@ -212,7 +224,7 @@ void Dispatcher::handle_tick() {
   if (tick_gap > kPolicy.long_tick_gap) reconnections_end_time_ = now + kPolicy.max_tick_gap;
   if (tick_gap > kPolicy.max_tick_gap) {
     cluster_.health.restart_timeouts();
-    cluster_.workers.extend_arrival_timeout();
+    cluster_.workers.handle_pause(tick_gap - kPolicy.max_tick_gap);
     if (execution_) execution_->restart_timeouts();
   }
   cluster_.workers.send_pings();
@@ -265,8 +277,11 @@ void Dispatcher::advance_jobs() {
   while (true) {
     const proto::JobRecord* next = execution_ ? nullptr : registry_.find_next_job();
     if (next != nullptr) {
-      execution_ = std::make_unique<JobExecution>(context_, cluster_, *next,
-                                                  get_or_add_details(next->job_id()));
+      JobExecution::InheritedMaps maps;
+      if (auto late = late_results_.extract(next->job_id()))
+        maps.results = std::move(late.mapped());
+      execution_ = std::make_unique<JobExecution>(
+          context_, cluster_, *next, get_or_add_details(next->job_id()), std::move(maps));
       registry_.start_job(*next);
     }
     if (!execution_) return;

@@ -52,6 +52,7 @@ class Dispatcher {
   std::string get_batch_id(RequestId request_id) const;
   void handle_hello(SessionId session_id, const proto::Hello& hello);
   void handle_result(Worker& worker, const proto::TaskResult& result);
+  void keep_late_result(const proto::TaskResult& result);
   void end_attempt(Worker& worker, const std::string& attempt_id, const proto::TaskResult* result);
   void handle_health_changed(const WorkerHealth::Change& change);
   void check_session(Worker& worker);
@@ -67,6 +68,8 @@ class Dispatcher {
   std::deque<std::pair<std::string, proto::JobDetails>> recent_details_;
   std::unique_ptr<JobExecution> execution_;
   std::map<std::string, PendingBatch> batches_;
+  // By job id, the results of maps that arrived while the job was stopped or suspended.
+  std::map<std::string, std::vector<proto::MappedSplit>> late_results_;
   bool may_be_outranked_ = true;  // Spares each event a scan of all jobs.
   Instant last_tick_time_;
   Instant reconnections_end_time_;  // Until then, sessions close because of a long pause.

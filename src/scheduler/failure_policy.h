@@ -109,6 +109,8 @@ struct FailurePolicy {
   // tasks if that is more. 5% covers six hosts of 125.
   double optional_work_fraction = 0.05;
   uint64_t min_optional_task_count = 2;
+  // What the log has reserved from that budget is released after this long without a charge.
+  Duration reservation_lifetime = Seconds(1);
   // An attempt is overdue after both of these. Shorter delays are scheduling noise.
   Duration min_overdue_age = Seconds(2);
   double overdue_duration_factor = 1.5;
@@ -117,6 +119,11 @@ struct FailurePolicy {
   // `trial_duration`: several progress windows, and at most a sixth of the task's duration.
   Duration trial_delay = Seconds(30);
   Duration trial_duration = Seconds(10);
+  // A task of this many times the median size gets a trial even if others have succeeded.
+  double min_trial_size = 5;
+  // A worker whose recent maps were this many times slower than another's is the later choice for a
+  // backup. Equal workers differ less.
+  double slow_map_factor = 3;
   // The speed of an attempt is measured over one to two of these windows.
   Duration progress_window = Seconds(2);
   // The median duration is that of this many recent attempts, so that it follows the load.

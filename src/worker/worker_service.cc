@@ -205,6 +205,10 @@ void WorkerService::maintain_scratch() {
   probe_time_ = std::chrono::steady_clock::now();
 }
 
+bool WorkerService::is_probe_late() const {
+  return std::chrono::steady_clock::now() - probe_time_.load() > 2 * kMaintenancePeriod;
+}
+
 Result<proto::Hello> WorkerService::create_hello(const net::Address& local_address) {
   if (!fetch_server_) RS_RETURN_IF_ERROR(start_fetch_server({local_address.host, 0}));
   net::Address address = advertise_address_.value_or(fetch_server_->get_address());
@@ -224,6 +228,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_arena_bytes(memory_layout_.arena_bytes);
   hello.set_max_task_count(memory_layout_.slot_count);
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
+  hello.set_is_scratch_probe_late(is_probe_late());
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());
   for (const uint64_t id : runs_->get_run_set_ids()) hello.add_stored_run_set_ids(id);
@@ -241,8 +246,7 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   const fetch::ServingTotals serving = fetch_server_->get_totals();
   heartbeat.set_served_bytes(serving.served_bytes);
   heartbeat.set_serving_busy_ms(serving.busy_time / std::chrono::milliseconds(1));
-  heartbeat.set_is_scratch_probe_late(std::chrono::steady_clock::now() - probe_time_.load() >
-                                      2 * kMaintenancePeriod);
+  heartbeat.set_is_scratch_probe_late(is_probe_late());
   executor_->add_progress(heartbeat);
   return message;
 }

@@ -39,6 +39,7 @@ class WorkerService final : private SessionHandler {
   Status create_components();
   Status start_fetch_server(const net::Address& address);
   void maintain_scratch();
+  bool is_probe_late() const;
   void delete_expired_runs();
 
   Result<proto::Hello> create_hello(const net::Address& local_address) override;
@@ -78,7 +79,7 @@ class WorkerService final : private SessionHandler {
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
 
   // Until its first probe, a worker is no evidence that other disks work.
-  std::atomic<std::chrono::steady_clock::time_point> probe_time_{};
+  std::atomic<std::chrono::steady_clock::time_point> probe_time_{std::chrono::steady_clock::now()};
 
   // Each uses only those before it.
   Outbox outbox_;

@@ -138,6 +138,11 @@ void ModelWorker::wait_for_processor(int64_t due_ms, int64_t delay_ms) {
                               [this, due_ms, delay_ms] { wait_for_processor(due_ms, delay_ms); });
 }
 
+bool ModelWorker::try_probe_disk() {
+  if (!hardware_.disk.is_stalled()) memory_.probe_ms = world_.loop.get_time();
+  return world_.loop.get_time() - memory_.probe_ms <= kProbeTimeoutMs;
+}
+
 void ModelWorker::send_heartbeat() {
   update_serving_totals();
   proto::WorkerMessage message;
@@ -146,8 +151,7 @@ void ModelWorker::send_heartbeat() {
   heartbeat.set_scratch_used_bytes(disk_.get_used_bytes());
   heartbeat.set_served_bytes(memory_.served_bytes);
   heartbeat.set_serving_busy_ms(memory_.serving_busy_ms);
-  if (!hardware_.disk.is_stalled()) memory_.probe_ms = world_.loop.get_time();
-  heartbeat.set_is_scratch_probe_late(world_.loop.get_time() - memory_.probe_ms > kProbeTimeoutMs);
+  heartbeat.set_is_scratch_probe_late(!try_probe_disk());
   for (const ModelTask& task : memory_.tasks) {
     proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
     progress.set_attempt_id(task.get_task().attempt().attempt_id());
@@ -217,6 +221,7 @@ void ModelWorker::open_session() {
   hello.set_arena_bytes(get_arena_bytes());
   hello.set_max_task_count(layout_.slot_count);
   hello.set_scratch_free_bytes(get_scratch_free_bytes());
+  hello.set_is_scratch_probe_late(!try_probe_disk());
   hello.set_highest_epoch(disk_.highest_epoch);
   for (const ModelTask& task : memory_.tasks) {
     *hello.add_running_attempts() = task.get_task().attempt();

@@ -135,6 +135,8 @@ class ModelWorker {
   // Calls handle_timer once the thread that was due at `due_ms` has waited for a processor.
   void wait_for_processor(int64_t due_ms, int64_t delay_ms);
   void handle_timer();
+  // Returns false if the disk has not answered for the probe's timeout.
+  bool try_probe_disk();
   void send_heartbeat();
   void update_serving_totals();
   void open_session();

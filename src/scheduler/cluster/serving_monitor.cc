@@ -26,6 +26,8 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
     holder.stalled_until = {};
     record_delivery();
   }
+  if (!samples.empty() && last.served_bytes > samples.back().served_bytes)
+    holder.last_serving_time = last.time;
   samples.push_back(last);
   while (samples.size() > 1 && last.time - samples[1].time >= kPolicy.serving_window) {
     samples.pop_front();
@@ -48,6 +50,7 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
 void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker_indexes,
                                           const std::vector<WorkerIndex>& holder_indexes) {
   const Instant now = context_.get_now();
+  const Instant previous_update_time = std::exchange(last_update_time_, now);
   std::vector<double> rates;
   size_t saturated_count = 0;
   size_t blocked_count = 0;
@@ -79,11 +82,12 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
 
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];
-    const std::chrono::duration<double> interval =
-        now - std::exchange(holder.last_comparison_time, now);
-    // It held no run meanwhile, so it was not compared with the others.
-    if (interval > kPolicy.serving_window)
-      holder.last_delivery_time = holder.last_normal_rate_time = now;
+    const Instant comparison_time = std::exchange(holder.last_comparison_time, now);
+    const std::chrono::duration<double> interval = now - comparison_time;
+    // It held no run meanwhile, or the coordinator was paused, so it was not compared.
+    if (comparison_time != previous_update_time || interval > kPolicy.max_tick_gap)
+      holder.last_normal_rate_time = now;
+    if (interval > kPolicy.serving_window) holder.last_delivery_time = now;
     holder.writeback_bytes = std::max(holder.writeback_bytes - *median * interval.count(), 0.0);
     const bool is_behind = holder.is_saturated &&
                            (holder.rate == 0 || holder.rate * kPolicy.slow_rate_factor < *median);
@@ -97,7 +101,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     const Duration duration =
         stall_timer_.get_elapsed_time(holder.last_normal_rate_time - kPolicy.serving_window);
     if (duration > kPolicy.serving_window + kPolicy.slow_confirmation_time &&
-        has_recent_heartbeat(holder) &&
+        has_recent_heartbeat(holder) && is_slower_than_most(holder, holder_indexes) &&
         (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time))) {
       mark_slow(holder,
                 {(served_bytes - holder.last_normal_rate_bytes) / behind_time.count(), duration});
@@ -107,17 +111,38 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
   }
 }
 
+// Idle holders keep their last rates, although their disks may have become as slow since. So only
+// those count that have served since the window that showed `holder` behind.
+bool ServingMonitor::is_slower_than_most(const Holder& holder,
+                                         const std::vector<WorkerIndex>& holder_indexes) const {
+  const Instant start_time = holder.last_normal_rate_time - kPolicy.serving_window;
+  if (is_probe_overdue(holder) ||
+      context_.get_now() - start_time > kPolicy.widespread_fault_timeout) {
+    return true;
+  }
+  const size_t faster_count = std::ranges::count_if(holder_indexes, [&](WorkerIndex index) {
+    const Holder& other = get_holder(index);
+    return other.last_serving_time > start_time &&
+           other.rate > holder.rate * kPolicy.slow_rate_factor;
+  });
+  return 2 * faster_count >= holder_indexes.size();
+}
+
+// A probe is late after serving_window, so this is as long as it takes to be found slow.
+bool ServingMonitor::is_probe_overdue(const Holder& holder) const {
+  return holder.is_probe_late &&
+         context_.get_now() - holder.probe_late_since >= kPolicy.slow_confirmation_time &&
+         has_recent_heartbeat(holder);
+}
+
 void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is_stall) {
   const Duration timeout =
       is_stall ? kPolicy.progress_timeout : kPolicy.serving_window + kPolicy.slow_confirmation_time;
   Holder& holder = holders_[index];
   // The network or a backlog of writes may also delay a query, but the disk then answers its probe.
-  const bool is_probe_late =
-      holder.is_probe_late &&
-      context_.get_now() - holder.probe_late_since >= kPolicy.slow_confirmation_time &&
-      has_recent_heartbeat(holder);
   if (stall_timer_.get_elapsed_time(start_time) <= timeout ||
-      !(is_stall || (is_probe_late && has_several_workers_)) || !try_attribute_stall(start_time)) {
+      !(is_stall || (is_probe_overdue(holder) && has_several_workers_)) ||
+      !try_attribute_stall(start_time)) {
     return;
   }
   if (!is_stall) return mark_slow(holder, {.duration = context_.get_now() - start_time});
@@ -131,7 +156,7 @@ bool ServingMonitor::has_recent_heartbeat(const Holder& holder) const {
 
 void ServingMonitor::mark_slow(Holder& holder, Slowness slowness) {
   holder.slowness = slowness;
-  holder.slow_until = context_.get_now() + kPolicy.serving_window;
+  holder.slow_until = context_.get_now() + kPolicy.heartbeat_interval;  // Each tick renews it.
   holder.late_until = context_.get_now() + kPolicy.exclusion_duration;
 }
 

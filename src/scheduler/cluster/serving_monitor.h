@@ -63,6 +63,7 @@ class ServingMonitor {
     Instant probe_late_since;
     double rate = 0;             // Bytes per second of busy time, in the last window that had any.
     Instant last_delivery_time;  // Or the last time at which it had no request to serve.
+    Instant last_serving_time;   // Of the last heartbeat with more served bytes.
     Instant last_normal_rate_time;  // When it was last not far slower than the others.
     Instant last_comparison_time;
     uint64_t last_normal_rate_bytes = 0;  // Served until then.
@@ -77,12 +78,16 @@ class ServingMonitor {
 
   const Holder& get_holder(WorkerIndex index) const;
   bool has_recent_heartbeat(const Holder& holder) const;
+  bool is_probe_overdue(const Holder& holder) const;
+  bool is_slower_than_most(const Holder& holder,
+                           const std::vector<WorkerIndex>& holder_indexes) const;
   void mark_slow(Holder& holder, Slowness slowness);
   bool try_attribute_stall(Instant start_time);
 
   const Context& context_;
   std::map<WorkerIndex, Holder> holders_;
   FaultTimer stall_timer_;
+  Instant last_update_time_;
   // Of the first attributed stall since any holder last delivered.
   std::optional<Instant> unconfirmed_stall_time_;
   bool is_delaying_reducers_ = false;

@@ -151,7 +151,8 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
                   now - record.incarnation_start_time < kPolicy.restart_window,
               HealthState::kUnstable, kAvailable);
   apply_state(now < record.slow_until, HealthState::kSlow, kAvailable);
-  apply_state(serving_.is_late(index), HealthState::kSlow, kAtRisk);
+  apply_state(serving_.is_late(index) || workers_.has_slow_verdict(workers_.get_worker(index)),
+              HealthState::kSlow, kAtRisk);
   apply_state(health.is_isolated, HealthState::kIsolated, kAvailable);
   apply_state(now < link.unreachable_until, HealthState::kUnreachable, kAtRisk);
   apply_state(now < link.unavailable_until, HealthState::kUnreachable, kLost);
@@ -185,6 +186,7 @@ std::vector<WorkerHealth::Change> WorkerHealth::update_states(
   serving_.update_health_states(responsive_indexes, holder_indexes);
   std::vector<Change> changes;
   for (WorkerIndex index = 0; index < records_.size(); ++index) {
+    if (serving_.get_slowness(index)) workers_.log_slow_verdict(workers_.get_worker(index));
     if (const std::optional<Change> change = update_state(index)) changes.push_back(*change);
   }
   update_degraded_hosts();

@@ -11,7 +11,7 @@ WorkerTable::WorkerTable(Context& context)
       last_join_time_(context.get_now()),
       last_new_worker_time_(context.get_now()),
       await_deadline_(context.get_now() + kPolicy.work_loss_timeout) {
-  // A worker may have run tasks although the record of its arrival never became durable.
+  // A worker that has returned with runs may not be in the log yet.
   if (std::ranges::count(context.get_state().jobs(), proto::RUNNING, &proto::JobRecord::state) !=
       0) {
     min_await_time_ = context.get_now() + kPolicy.min_arrival_wait;
@@ -57,6 +57,14 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   const auto& drained = context_.get_state().drained_incarnations();
   worker.draining =
       drained.contains(hello.worker_id()) && drained.at(hello.worker_id()) == hello.incarnation();
+  const auto& verdicts = context_.get_state().slow_verdicts();
+  const auto verdict = verdicts.find(hello.worker_id());
+  worker.slow_verdict_time.reset();
+  if (verdict != verdicts.end() && verdict->second.incarnation() == hello.incarnation()) {
+    // The predecessor's clock may be ahead.
+    worker.slow_verdict_time =
+        std::min(convert_to_instant(verdict->second.unix_ms()), context_.get_now());
+  }
   worker.hello = hello;
   worker.hello.clear_running_attempts();
   worker.hello.clear_unacknowledged_results();
@@ -64,6 +72,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.run_set_ids = {hello.stored_run_set_ids().begin(), hello.stored_run_set_ids().end()};
   worker.heartbeat.Clear();
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
+  worker.heartbeat.set_is_scratch_probe_late(hello.is_scratch_probe_late());
   worker.session_id = session_id;
   worker.was_told_to_exit = false;
   worker.drain_result.reset();
@@ -77,7 +86,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
     proto::LogRecord record;
     record.set_joined_worker_id(worker.get_id());
     record.set_joined_worker_address(hello.address());
-    context_.append_record(std::move(record));
+    worker.join_sequence = context_.append_record(std::move(record));
   }
   proto::CoordinatorMessage message;
   message.mutable_welcome()->set_epoch(context_.get_options().epoch);
@@ -105,6 +114,28 @@ uint64_t WorkerTable::log_departure(const std::string& worker_id, bool is_lost) 
   record.set_departed_worker_id(worker_id);
   if (is_lost) record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));
   return context_.append_record(std::move(record));
+}
+
+void WorkerTable::log_slow_verdict(Worker& worker) {
+  const Instant now = context_.get_now();
+  if (worker.slow_verdict_time && now - *worker.slow_verdict_time < kPolicy.exclusion_duration / 2)
+    return;
+  worker.slow_verdict_time = now;
+  proto::LogRecord record;
+  proto::SlowVerdict& verdict = (*record.mutable_slow_verdicts())[worker.get_id()];
+  verdict.set_incarnation(worker.hello.incarnation());
+  verdict.set_unix_ms(convert_to_unix_ms(now));
+  context_.append_record(std::move(record));
+}
+
+bool WorkerTable::has_slow_verdict(const Worker& worker) const {
+  return worker.slow_verdict_time &&
+         context_.get_now() - *worker.slow_verdict_time < kPolicy.exclusion_duration;
+}
+
+void WorkerTable::handle_pause(Duration duration) {
+  total_pause_duration_ += duration;
+  extend_arrival_timeout();
 }
 
 void WorkerTable::extend_arrival_timeout() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -24,6 +25,11 @@ struct Worker {
   std::set<uint64_t> run_set_ids;  // Those of which it may hold runs.
   SessionId session_id = 0;        // 0 once lost.
   Instant join_time;               // Of its last session.
+  uint64_t join_sequence = 0;      // Of the log record that makes a successor wait for it.
+  std::optional<Instant> slow_verdict_time;  // The last that the log has for its incarnation.
+  // Over its successful maps, each of which has twice the weight of the one before.
+  double recent_map_bytes = 0;
+  double recent_map_ms = 0;
   // The last job that was planned again because this worker's scratch was full or failing.
   std::string scratch_failure_job_id;
   bool draining = false;
@@ -32,6 +38,8 @@ struct Worker {
 
   const std::string& get_id() const { return hello.worker_id(); }
   bool is_connected() const { return session_id != 0; }
+  // Returns 0 until a map has succeeded.
+  double get_map_bytes_per_ms() const { return recent_map_bytes / std::max(recent_map_ms, 1.0); }
   // Whether it has confirmed the deletion of its runs.
   bool is_drained() const { return drain_result && drain_result->error().empty(); }
 };
@@ -63,6 +71,14 @@ class WorkerTable {
   // If `is_reconnecting`, the worker is awaited.
   void disconnect_worker(Worker& worker, bool is_reconnecting);
   void send_pings();
+  // Call while the holder is slow. It logs that twice in each exclusion_duration.
+  void log_slow_verdict(Worker& worker);
+  // Whether the log has a verdict within exclusion_duration, which may be a predecessor's.
+  bool has_slow_verdict(const Worker& worker) const;
+  // Until then, a successor would not wait for the worker, and would repeat its work.
+  bool is_join_durable(const Worker& worker) const {
+    return context_.is_durable(worker.join_sequence);
+  }
 
   // True at the start of an epoch, while workers of the previous one may still report their work.
   bool is_awaiting_workers() const {
@@ -71,7 +87,8 @@ class WorkerTable {
   }
   bool is_awaited(const std::string& worker_id) const { return awaited_ids_.contains(worker_id); }
   // Call after a pause of the coordinator, during which no worker could arrive.
-  void extend_arrival_timeout();
+  void handle_pause(Duration duration);
+  Duration get_total_pause_duration() const { return total_pause_duration_; }
   // Stops waiting once none has arrived for a while; returns the ids of those that did not.
   std::set<std::string> take_overdue_worker_ids();
 
@@ -82,6 +99,7 @@ class WorkerTable {
     uint32_t connected_count = 0;
   };
 
+  void extend_arrival_timeout();
   // Returns the record's sequence number.
   uint64_t log_departure(const std::string& worker_id, bool is_lost);
 
@@ -97,6 +115,7 @@ class WorkerTable {
   Instant last_ping_time_;
   Instant await_deadline_;
   Instant min_await_time_;
+  Duration total_pause_duration_{};
   // A worker that did not arrive may have joined a successor. The append that logs its departure
   // then fails, so no task is assigned until that record is durable.
   uint64_t overdue_sequence_ = 0;

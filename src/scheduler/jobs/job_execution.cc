@@ -153,6 +153,7 @@ void JobExecution::handle_tick() {
   job_.statistics.record_progress(compute_progress());
   if (!is_interrupted()) planning_.check_worker_memory();
   if (is_interrupted()) return;
+  job_.budget.handle_tick();
   // A task that waits for the cuts or for a holder is not slow, and a backup would wait too.
   if (maps_ && sampling_) maps_->get_tasks().get_stragglers().restart_clock();
   if (maps_ && reduces_ &&

@@ -41,6 +41,8 @@ bool try_delete_unknown_runs(ExecutionContext& job) {
   return deletion_count > 0;
 }
 
+bool has_late_probe(const Worker& worker) { return worker.heartbeat.is_scratch_probe_late(); }
+
 }  // namespace
 
 MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures)
@@ -90,7 +92,10 @@ TaskSet::Policy MapStage::create_policy() {
               },
           .try_charge_budget =
               [this](uint32_t index, bool is_trial) {
-                return job_.budget.try_charge(catalog_.get_entry(index).size_bytes, is_trial);
+                const RunCatalog::Entry& entry = catalog_.get_entry(index);
+                return entry.is_size_estimated
+                           ? job_.budget.try_charge_unknown_size(index, is_trial)
+                           : job_.budget.try_charge(entry.size_bytes, is_trial);
               },
           // A stream is one map, however large it is.
           .get_relative_size =
@@ -144,6 +149,10 @@ void MapStage::fill_task(proto::Task& task) const {
   map.set_needs_compression(needs_compression_);
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
   for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
+    // Its disk may be found slow within seconds, and the split would then be read once more.
+    const std::optional<WorkerIndex> holder = runs_.find_best_holder(name);
+    if (!entry.is_mapped && holder && has_late_probe(job_.cluster.workers.get_worker(*holder)))
+      continue;
     if (!std::ranges::binary_search(task_states_[index].missing_names, name)) {
       map.add_skipped_run_names(name);
     }
@@ -177,7 +186,8 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   }
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
-  const bool is_avoided = lacks_scratch ||
+  const bool is_repeated = !catalog_.get_entry(index).stored_bytes_by_run.empty();
+  const bool is_avoided = lacks_scratch || (is_repeated && has_late_probe(worker)) ||
                           task.unreadable_host_indexes.contains(worker.host_index) ||
                           (catalog_.get_entry(index).is_mapped &&
                            job_.cluster.health.is_host_degraded(worker.host_index));
@@ -315,6 +325,22 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
     }
     reread_files(job_.context, job_.job, file_indexes);
   }
+}
+
+void MapStage::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
+  inherited_rerun_indexes_.erase(attempt.identity.index());
+  insufficient_free_bytes_.erase(attempt.worker_index);
+  // The start of a predecessor's attempt is unknown, and a map that skips its runs only reads.
+  if (result.stored_runs().empty() ||
+      !attempt.identity.attempt_id().starts_with(job_.context.get_options().epoch_id)) {
+    return;
+  }
+  Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
+  worker.recent_map_bytes /= 2;
+  for (const proto::RunSummary& run : result.split().runs())
+    worker.recent_map_bytes += run.record_count() * job_.layout.get_record_size();
+  worker.recent_map_ms =
+      worker.recent_map_ms / 2 + (job_.context.get_now() - attempt.start_time).count();
 }
 
 void MapStage::add_results(const std::vector<proto::MappedSplit>& results) {

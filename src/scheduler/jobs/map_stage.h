@@ -29,10 +29,7 @@ class MapStage final : public Stage {
   TaskSet* find_tasks() override { return &tasks_; }
   void handle_tick() override;
   std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
-  void handle_success(const Attempt& attempt, const proto::TaskResult& /*result*/) override {
-    inherited_rerun_indexes_.erase(attempt.identity.index());
-    insufficient_free_bytes_.erase(attempt.worker_index);
-  }
+  void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
   bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                       bool is_final) override;
 

@@ -147,7 +147,7 @@ void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
     entry.size_bytes += run.record_count() * job_.layout.get_record_size();
     indexes_by_run_[run.name()] = index;
   }
-  job_.budget.resize_task(estimated_bytes, entry.size_bytes);
+  job_.budget.resize_task(index, estimated_bytes, entry.size_bytes);
   input_bytes_ = input_bytes_ - estimated_bytes + entry.size_bytes;
   mapped_bytes_ += entry.size_bytes;
   estimated_count_ -= std::exchange(entry.is_size_estimated, false) ? 1 : 0;

@@ -12,18 +12,21 @@ namespace rangesort::scheduler {
 // Measures how long a job has waited for workers with more memory or scratch. The wait starts again
 // when a worker joins, since more may follow, but only once for each worker, which may keep
 // restarting. A departure adds no capacity, and so has no effect. The time in which all workers
-// were absent does not count.
+// were absent, or the coordinator was paused, does not count.
 class ShortageTimer {
  public:
   // Call while the shortage lasts. The first call starts the timer.
   Duration update_elapsed_time(const WorkerTable& workers, Instant now) {
     const Instant last_update_time = std::exchange(last_update_time_, now);
+    const Duration last_pause_duration =
+        std::exchange(total_pause_duration_, workers.get_total_pause_duration());
     if (start_time_) {
       Instant first_join_time = now;
       for (const Worker& worker : workers.get_workers()) {
         if (worker.is_connected()) first_join_time = std::min(first_join_time, worker.join_time);
       }
-      *start_time_ += std::max(first_join_time - last_update_time, Duration());
+      *start_time_ +=
+          std::max(first_join_time - last_update_time, total_pause_duration_ - last_pause_duration);
     } else {
       start_time_ = now;
     }
@@ -45,6 +48,7 @@ class ShortageTimer {
  private:
   std::optional<Instant> start_time_;
   Instant last_update_time_;
+  Duration total_pause_duration_{};  // At that time.
   std::set<WorkerIndex> joined_indexes_;
 };
 

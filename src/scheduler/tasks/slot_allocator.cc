@@ -72,6 +72,8 @@ std::vector<const Worker*> SlotAllocator::list_candidates() const {
   std::vector<std::tuple<uint32_t, uint32_t, uint64_t, uint32_t, WorkerIndex>> entries;
   for (const Worker& worker : cluster_.workers.get_workers()) {
     if (!cluster_.is_responsive(worker.index) || worker.draining) continue;
+    const bool has_lasting_result = kind_ == proto::MAP_TASK || kind_ == proto::REDUCE_TASK;
+    if (has_lasting_result && !cluster_.workers.is_join_durable(worker)) continue;
     const Usage usage = compute_usage(worker);
     if (!has_free_slot(worker, usage)) continue;
     // Otherwise the few maps of each preparation would all leave their runs on the same workers.

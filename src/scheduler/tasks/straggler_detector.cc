@@ -97,6 +97,7 @@ StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
   Stragglers stragglers{.needless_trial = find_needless_trial(attempts)};
   double longest_remaining_ms = kPolicy.trial_delay.count();
   std::set<WorkerIndex> late_workers;
+  std::set<WorkerIndex> unmeasured_workers;
   std::set<WorkerIndex> idle_workers;
   for (const auto& [task_index, task_attempts] : attempts) {
     for (Attempt* attempt : task_attempts) {
@@ -107,15 +108,19 @@ StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
           idle_workers.insert(attempt->worker_index);
         if (has_stalled(*attempt)) stragglers.stalled.push_back(attempt);
       }
-      const bool is_unmeasured =
-          !median_duration_ && get_time_since(attempt->start_time) > kPolicy.trial_delay;
-      if (!is_unmeasured && !is_late(*attempt)) continue;
-      late_workers.insert(attempt->worker_index);
+      const bool is_long = get_time_since(attempt->start_time) > kPolicy.trial_delay;
+      if (!is_long && !is_late(*attempt)) continue;
       const double remaining_ms = estimate_remaining_ms(*attempt);
-      if (median_duration_) {
+      if (is_late(*attempt)) {
+        late_workers.insert(attempt->worker_index);
         if (remaining_ms >= (*median_duration_ * attempt->relative_size).count())
           stragglers.overdue.push_back(attempt);
-      } else if (!trial_ && remaining_ms > longest_remaining_ms) {
+      }
+      // The median of much smaller tasks may be that of workers that are all slow but one.
+      if (!is_long || (median_duration_ && attempt->relative_size < kPolicy.min_trial_size))
+        continue;
+      unmeasured_workers.insert(attempt->worker_index);
+      if (!trial_ && remaining_ms > longest_remaining_ms) {
         longest_remaining_ms = remaining_ms;
         stragglers.unmeasured = attempt;
       }
@@ -124,7 +129,7 @@ StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
   // The median then predates a general slowdown, which a backup would share.
   if (is_widespread(late_workers)) stragglers.overdue.clear();
   // The fastest of several workers will give a median at no cost.
-  if (late_workers.size() > 1) stragglers.unmeasured = nullptr;
+  if (unmeasured_workers.size() > 1) stragglers.unmeasured = nullptr;
   stall_timer_.set_widespread(is_widespread(idle_workers));
   std::erase_if(stragglers.stalled, [&](const Attempt* attempt) { return !has_stalled(*attempt); });
   for (const Attempt* attempt : stragglers.stalled) ++stall_counts_[attempt->identity.index()];

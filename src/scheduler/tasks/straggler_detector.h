@@ -19,8 +19,8 @@ class StragglerDetector {
     std::vector<Attempt*> overdue;
     // Attempts that have newly reached their stall timeout.
     std::vector<Attempt*> stalled;
-    // While no attempt has succeeded, only a second attempt can show whether one is slow. This one
-    // is worth such a trial.
+    // While no attempt of a comparable task has succeeded, only a second attempt can show whether
+    // one is slow. This one is worth such a trial.
     Attempt* unmeasured = nullptr;
     // The backup of the trial, once it has turned out not to be clearly faster.
     Attempt* needless_trial = nullptr;

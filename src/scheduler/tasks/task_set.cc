@@ -238,14 +238,20 @@ bool TaskSet::try_assign_optional_task(const Worker& worker, const std::set<uint
 }
 
 // A task gets only one backup, so its worker must not be slow too. Among the least loaded workers,
-// it prefers another host, and then the worker that has completed the most work.
+// it prefers one whose maps were not slow, then another host, and then the most completed work.
 void TaskSet::assign_backups(const std::vector<const Worker*>& candidates) {
+  double max_bytes_per_ms = 0;
+  for (const Worker* worker : candidates)
+    max_bytes_per_ms = std::max(max_bytes_per_ms, worker->get_map_bytes_per_ms());
   size_t skipped_count = 0;
   for (const uint32_t task_index : std::set(backup_queue_)) {
     const Attempt& original = *get_attempts(task_index).front();
     const uint32_t host_index = cluster_.workers.get_worker(original.worker_index).host_index;
     const auto get_rank = [&](const Worker& worker) {
-      return std::tuple(cluster_.attempts.get_attempts_on(worker.index).size(),
+      const bool is_slow =
+          worker.recent_map_bytes > 0 &&
+          worker.get_map_bytes_per_ms() * kPolicy.slow_map_factor < max_bytes_per_ms;
+      return std::tuple(cluster_.attempts.get_attempts_on(worker.index).size(), is_slow,
                         worker.host_index == host_index,
                         -stragglers_.get_completed_work(worker.index));
     };

@@ -1,0 +1,415 @@
+// Surviving work is repeated only as docs/fault-tolerance.md says, and slow work gets its backup.
+
+#include <gmock/gmock.h>
+
+#include "scheduler/cluster/serving_monitor.h"
+#include "scheduler/jobs/map_stage.h"
+#include "scheduler/jobs/test_commit_fixture.h"
+#include "scheduler/test_scenario.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+constexpr int64_t kStartUnixMs = 1'800'000'000'000;
+constexpr uint32_t kRecordSize = 100;
+
+// Three holders, of which the first is the busy one.
+class SlowVerdictTest : public testing::Test {
+ protected:
+  struct Load {
+    int64_t busy_ms;  // For each tick.
+    uint64_t served_bytes;
+  };
+  static constexpr Load kIdle{};
+  static constexpr Load kNormal{5, 1'000'000};
+  static constexpr Load kSlow{50, 500'000};
+
+  // Returns the time until the first holder is slow, or else `duration`.
+  Duration run_for(Duration duration, Load first, Load others, bool is_job_stopped = false) {
+    const std::vector<WorkerIndex> indexes{0, 1, 2};
+    for (Duration time{}; time < duration; time += kPolicy.tick_interval) {
+      context_.set_time(convert_to_unix_ms(context_.get_now() + kPolicy.tick_interval));
+      for (const WorkerIndex index : indexes) {
+        const Load load = index == 0 ? first : others;
+        proto::Heartbeat& heartbeat = heartbeats_[index];
+        heartbeat.set_fetching_reduce_count(1);
+        heartbeat.set_serving_busy_ms(heartbeat.serving_busy_ms() + load.busy_ms);
+        heartbeat.set_served_bytes(heartbeat.served_bytes() + load.served_bytes);
+        monitor_.add_heartbeat(index, heartbeat);
+      }
+      monitor_.update_health_states(indexes, is_job_stopped ? std::vector<WorkerIndex>() : indexes);
+      if (is_slow()) return time;
+    }
+    return duration;
+  }
+  bool is_slow() const { return monitor_.get_slowness(0).has_value(); }
+
+  Context context_{{}, {}, kStartUnixMs};
+  ServingMonitor monitor_{context_};
+  std::array<proto::Heartbeat, 3> heartbeats_;
+};
+
+TEST_F(SlowVerdictTest, BriefStopOfTheJobDoesNotHastenIt) {
+  run_for(5s, kNormal, kNormal);
+  const Duration stop_duration = run_for(1900ms, kSlow, kNormal, /*is_job_stopped=*/true);
+  const Duration duration = run_for(10s, kSlow, kNormal);
+  ASSERT_TRUE(is_slow());
+  EXPECT_GE(stop_duration + duration, 4500ms);
+}
+
+TEST_F(SlowVerdictTest, EarlierRatesOfIdleHoldersAreNoEvidence) {
+  run_for(5s, kNormal, kNormal);
+  run_for(3s, kNormal, kIdle);
+  run_for(1min, kSlow, kIdle);
+  ASSERT_FALSE(is_slow());
+  run_for(1s, kSlow, {10, kSlow.served_bytes / 5});  // Their disks are as slow.
+  run_for(1min, kSlow, kIdle);
+  ASSERT_FALSE(is_slow());
+  EXPECT_LT(run_for(10s, kSlow, kNormal), 5s);
+}
+
+TEST_F(SlowVerdictTest, HoldersThatHaveServedSinceTheSlowdownAreEvidenceWhileTheyWait) {
+  run_for(5s, kNormal, kNormal);
+  run_for(500ms, kSlow, kNormal);
+  EXPECT_LT(run_for(10s, kSlow, kIdle), 5s);
+}
+
+TEST_F(SlowVerdictTest, LateProbeIsEvidenceBesideIdleHolders) {
+  run_for(5s, kNormal, kNormal);
+  run_for(3s, kNormal, kIdle);
+  run_for(2s, {50, 0}, kIdle);
+  heartbeats_[0].set_is_scratch_probe_late(true);
+  EXPECT_LT(run_for(10s, {50, 0}, kIdle), 3500ms);
+}
+
+TEST_F(SlowVerdictTest, EndsWithTheSlowness) {
+  run_for(5s, kNormal, kNormal);
+  run_for(10s, kSlow, kNormal);
+  ASSERT_TRUE(is_slow());
+  for (Duration time{}; time < 1s; time += kPolicy.tick_interval)
+    run_for(kPolicy.tick_interval, kIdle, kNormal);
+  EXPECT_FALSE(is_slow());
+}
+
+// A job of compressed files, none of which has a result, and the stages of one execution.
+class StreamJob {
+ public:
+  static proto::PersistentState create_state(const std::vector<uint64_t>& estimated_counts) {
+    proto::PersistentState state;
+    proto::JobRecord& job = *state.add_jobs();
+    job.set_job_id("job");
+    job.mutable_request()->set_key("0:10");
+    job.mutable_request()->set_record_size(kRecordSize);
+    job.mutable_plan()->set_slot_bytes(kMiB);
+    job.set_phase(proto::MAP);
+    std::vector<proto::InputFile> files;
+    for (const uint64_t record_count : estimated_counts) {
+      proto::Split& split = *job.add_splits();
+      split.set_id(files.size());
+      split.set_first_file_index(files.size());
+      split.set_file_count(1);
+      split.set_run_record_count(1);
+      proto::InputFile& file = files.emplace_back();
+      file.set_url(fmt::format("/input/{:04}.zst", split.id()));
+      file.set_compression(proto::COMPRESSION_ZSTD);
+      file.set_size_bytes(record_count * kRecordSize);
+    }
+    proto::set_pinned_inputs(job, files);
+    return state;
+  }
+
+  StreamJob(const proto::PersistentState& state, size_t worker_count, int64_t now_ms = kStartUnixMs)
+      : context({.epoch_id = "epoch"}, state, now_ms) {
+    for (size_t index = 0; index < worker_count; ++index) connect_worker(index);
+    restart_execution();
+  }
+
+  void connect_worker(size_t index, const std::string& incarnation = "first",
+                      proto::Hello hello = {}) {
+    hello.set_worker_id(std::to_string(index));
+    hello.set_incarnation(incarnation);
+    hello.set_host(fmt::format("host{}", index / 2));
+    hello.set_host_cpu_count(2);
+    hello.set_thread_count(1);
+    hello.set_memory_bytes(kMinWorkerMemoryBytes);
+    hello.set_arena_bytes(kMinWorkerMemoryBytes);
+    hello.set_max_task_count(1);
+    hello.set_scratch_free_bytes(kGiB);
+    cluster.health.handle_connected(cluster.workers.connect_worker(index + 1, hello));
+  }
+
+  void disconnect_worker(WorkerIndex index) {
+    cluster.workers.disconnect_worker(get_worker(index), /*is_reconnecting=*/false);
+    cluster.health.handle_disconnected(get_worker(index));
+  }
+
+  void restart_execution() {
+    maps.reset();
+    execution.emplace(context, cluster, context.get_state().jobs(0), details);
+    maps.emplace(*execution, MapStage::FailuresByTaskHash());
+  }
+
+  Worker& get_worker(WorkerIndex index) { return cluster.workers.get_worker(index); }
+
+  // Each attempt progresses by `fraction_per_second`.
+  void run_for(Duration duration, double fraction_per_second = 0.001) {
+    for (; duration.count() > 0; duration -= kPolicy.tick_interval) {
+      context.set_time(convert_to_unix_ms(context.get_now() + kPolicy.tick_interval));
+      context.handle_log_durable(context.get_last_sequence());
+      for (const Worker& worker : cluster.workers.get_workers()) {
+        proto::WorkerMessage message;
+        *message.mutable_heartbeat() = worker.heartbeat;
+        for (const Attempt* attempt : cluster.attempts.get_attempts_on(worker.index)) {
+          auto& progress = *message.mutable_heartbeat()->add_progress();
+          progress.set_attempt_id(attempt->identity.attempt_id());
+          const std::chrono::duration<double> age = context.get_now() - attempt->start_time;
+          progress.set_fraction(age.count() * fraction_per_second);
+        }
+        cluster.health.handle_message(worker, message);
+        cluster.attempts.store_progress(worker, message.heartbeat());
+      }
+      cluster.health.update_states([](WorkerIndex) { return true; });
+      ++cluster.capacity_version;
+      execution->budget.handle_tick();
+      maps->update_needs();
+      maps->get_tasks().handle_tick();
+      maps->get_tasks().assign_tasks();
+    }
+  }
+
+  // Requires: the worker has one attempt.
+  void finish_map(WorkerIndex index, uint64_t record_count) {
+    const Attempt attempt = *cluster.attempts.remove_attempt(
+        get_worker(index), std::string(get_attempts_on(index).at(0)->identity.attempt_id()));
+    const proto::Split& split = maps->get_split(attempt.identity.index());
+    proto::WorkerMessage message;
+    proto::TaskResult& result = *message.mutable_result();
+    *result.mutable_attempt() = attempt.identity;
+    result.mutable_split()->set_split_id(split.id());
+    result.mutable_split()->set_version_hash(partition::compute_version_hash(
+        split, partition::get_split_extents(proto::PinnedInputs(execution->job), split)));
+    result.mutable_split()->add_runs()->set_name(split.id());
+    result.mutable_split()->mutable_runs(0)->set_record_count(record_count);
+    result.add_stored_runs()->set_name(split.id());
+    result.mutable_stored_runs(0)->set_split_id(split.id());
+    maps->get_tasks().handle_success(attempt);
+    maps->handle_success(attempt, result);
+    maps->handle_worker_message(get_worker(index), message);
+    maps->update_needs();
+  }
+
+  void start_map(WorkerIndex index, uint32_t task_index) {
+    maps->get_tasks().start_attempt(get_worker(index), task_index);
+  }
+
+  // Worker 0 has a late probe and a late query for long enough.
+  void make_first_holder_slow() {
+    const Instant query_start_time = context.get_now();
+    get_worker(0).heartbeat.set_is_scratch_probe_late(true);
+    run_for(6s);
+    cluster.health.get_serving().report_delay(0, query_start_time, /*is_stall=*/false);
+    run_for(kPolicy.tick_interval);
+    ASSERT_EQ(cluster.health.get_health(0).runs, Availability::kAtRisk);
+  }
+
+  void add_inventory(WorkerIndex index) {
+    proto::WorkerMessage message;
+    message.mutable_inventory()->add_runs()->set_name(1);
+    maps->handle_worker_message(get_worker(index), message);
+    maps->update_needs();
+  }
+
+  const AttemptTable::AttemptList& get_attempts_on(WorkerIndex index) const {
+    return cluster.attempts.get_attempts_on(index);
+  }
+
+  proto::MapTask take_last_map() {
+    return std::get<SendMessage>(context.take_effects().back()).message->task().map();
+  }
+
+  Context context;
+  Cluster cluster{context};
+  proto::JobDetails details;
+  std::optional<ExecutionContext> execution;
+  std::optional<MapStage> maps;
+};
+
+TEST(SlowHolderTest, SuccessorKnowsTheVerdictUntilItExpires) {
+  StreamJob job(StreamJob::create_state({10}), 2);
+  job.make_first_holder_slow();
+  for (const Duration delay : {Duration(5s), kPolicy.exclusion_duration}) {
+    StreamJob successor(job.context.get_state(), 2,
+                        convert_to_unix_ms(job.context.get_now() + delay));
+    successor.add_inventory(0);
+    successor.start_map(1, 0);
+    EXPECT_EQ(successor.take_last_map().skipped_run_names().empty(), delay == 5s);
+  }
+}
+
+TEST(SlowHolderTest, VerdictOutlastsTheSessionButNotTheProcess) {
+  StreamJob job(StreamJob::create_state({10}), 2);
+  job.make_first_holder_slow();
+  job.disconnect_worker(0);
+  job.connect_worker(0);
+  EXPECT_EQ(job.cluster.health.get_health(0).state, HealthState::kSlow);
+  job.disconnect_worker(0);
+  job.connect_worker(0, "second");
+  EXPECT_EQ(job.cluster.health.get_health(0).state, HealthState::kHealthy);
+}
+
+TEST(SlowHolderTest, RepeatedMapNeitherUsesNorReliesOnADiskWithALateProbe) {
+  for (const bool is_probe_late : {false, true}) {
+    StreamJob job(StreamJob::create_state({10}), 2);
+    proto::Hello hello;  // Maps are assigned before the first heartbeat.
+    hello.set_is_scratch_probe_late(is_probe_late);
+    job.disconnect_worker(0);
+    job.connect_worker(0, "first", hello);
+    job.add_inventory(0);
+    job.run_for(kPolicy.tick_interval);
+    EXPECT_EQ(job.get_attempts_on(is_probe_late ? 1 : 0).size(), 1);
+    EXPECT_EQ(job.take_last_map().skipped_run_names().empty(), is_probe_late);
+  }
+}
+
+TEST(StreamBudgetTest, StreamsOfUnknownSizeGetTwoBackupsUntilTheirSizeIsKnown) {
+  for (const uint64_t true_count : {10, 5000}) {
+    StreamJob job(StreamJob::create_state({1000, 10, 10, 10, 10}), 12);
+    for (uint32_t index = 0; index < 5; ++index) job.start_map(index, index);
+    job.run_for(1s);
+    job.finish_map(0, 1000);
+    job.run_for(5s);  // The other four are overdue.
+    ASSERT_EQ(job.cluster.attempts.get_attempt_count(), 4 + 2);
+    job.finish_map(1, true_count);
+    job.run_for(5s);
+    const auto count_attempts = [&](uint32_t task_index) {
+      return std::ranges::count_if(job.cluster.workers.get_workers(), [&](const Worker& worker) {
+        const auto& attempts = job.get_attempts_on(worker.index);
+        return !attempts.empty() && attempts[0]->identity.index() == task_index;
+      });
+    };
+    EXPECT_EQ(count_attempts(3), 1);
+    job.finish_map(2, true_count);
+    job.run_for(5s);
+    EXPECT_EQ(count_attempts(3), true_count == 10 ? 2 : 1);
+  }
+}
+
+bool try_charge_durably(StreamJob& job, uint64_t size_bytes, bool is_trial = false) {
+  if (job.execution->budget.try_charge(size_bytes, is_trial)) return true;
+  job.context.handle_log_durable(job.context.get_last_sequence());
+  return job.execution->budget.try_charge(size_bytes, is_trial);
+}
+
+TEST(StreamBudgetTest, SmallBackupAndAnImmediateTakeoverLeaveBudgetForATrial) {
+  StreamJob job(StreamJob::create_state({1000}), 0);
+  ASSERT_TRUE(try_charge_durably(job, 1));
+  StreamJob successor(job.context.get_state(), 0);
+  EXPECT_TRUE(try_charge_durably(successor, 1000 * kRecordSize, /*is_trial=*/true));
+}
+
+TEST(StreamBudgetTest, LaterExecutionsForfeitNothingAndRenewNothing) {
+  constexpr uint64_t kExecutionCount = 10;
+  StreamJob job(StreamJob::create_state({1000}), 0);
+  for (uint64_t count = 0; count < kExecutionCount; ++count) {
+    ASSERT_TRUE(try_charge_durably(job, 1));
+    job.run_for(2s);
+    job.restart_execution();
+  }
+  EXPECT_TRUE(try_charge_durably(job, 2 * 1000 * kRecordSize - kExecutionCount));
+  EXPECT_FALSE(try_charge_durably(job, 1));
+}
+
+// Each worker maps one small file, but worker 3 does so 20 times faster. Worker 2, which shares its
+// host, then maps a stream.
+void start_stream_among_slow_workers(StreamJob& job, bool restarts_execution) {
+  for (uint32_t index = 0; index < 6; ++index) job.start_map(index, index + 1);
+  job.maps->get_tasks().set_need(0, Need::kNone);
+  job.run_for(50ms);
+  job.finish_map(3, 10);
+  job.run_for(950ms);
+  for (const WorkerIndex index : {0, 1, 2, 4, 5}) job.finish_map(index, 10);
+  if (restarts_execution) job.restart_execution();
+  job.maps->update_needs();
+  for (uint32_t index = 1; index <= 6; ++index) job.maps->get_tasks().set_need(index, Need::kNone);
+  job.maps->get_tasks().set_need(0, Need::kRequired);
+  job.start_map(2, 0);
+}
+
+TEST(StreamTrialTest, OnlyFastWorkerGetsTheTrial) {
+  for (const bool restarts_execution : {false, true}) {
+    SCOPED_TRACE(restarts_execution);
+    StreamJob job(StreamJob::create_state({10'000, 10, 10, 10, 10, 10, 10}), 6);
+    start_stream_among_slow_workers(job, restarts_execution);
+    job.run_for(29s);
+    EXPECT_EQ(job.cluster.attempts.get_attempt_count(), 1);
+    job.run_for(2s);
+    EXPECT_EQ(job.cluster.attempts.get_attempt_count(), 2);
+    EXPECT_EQ(job.get_attempts_on(3).size(), 1);
+  }
+}
+
+TEST(StreamTrialTest, StreamThatEndsSoonGetsNoTrial) {
+  StreamJob job(StreamJob::create_state({10'000, 10, 10, 10, 10, 10, 10}), 6);
+  start_stream_among_slow_workers(job, /*restarts_execution=*/false);
+  job.run_for(50s, /*fraction_per_second=*/1.0 / 55);
+  EXPECT_EQ(job.cluster.attempts.get_attempt_count(), 1);
+}
+
+TEST(ShortageTest, PauseOfTheCoordinatorDoesNotCount) {
+  Scenario scenario(3);
+  for (ScenarioWorker& worker : scenario.workers)
+    worker.map_failure = proto::TaskFailure::ARENA_TOO_SMALL;
+  scenario.kill_worker(2);
+  scenario.run_for(10s);
+  scenario.pause_coordinator(25s);
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.get_status().error().code(), "plan_impossible");
+}
+
+class SurvivingWorkTest : public CommitFixture {};
+
+// A successor would not wait for it, and would repeat its work.
+TEST_F(SurvivingWorkTest, WorkerGetsNoReduceUntilItsArrivalIsDurable) {
+  erase_accepted_file(1);
+  set_log_blocked(true);
+  start_epoch();
+  answer_operation(Kind::kPrepare);
+  run_for(1s);
+  EXPECT_THAT(tasks, IsEmpty());
+  set_log_blocked(false);
+  run_for(kPolicy.tick_interval);
+  take_task(proto::REDUCE_TASK);
+}
+
+// No inventory repeats the result of a map that stored no run.
+TEST_F(SurvivingWorkTest, ResultThatArrivesAfterTheJobFailedIsKeptForItsResumption) {
+  get_job().set_phase(proto::MAP);
+  get_job().clear_ranges();
+  get_job().clear_accepted_files();
+  (*get_job().mutable_mapped_splits())[0].set_version_hash(1);
+  (*get_job().mutable_mapped_splits())[2].set_version_hash(1);
+  start_epoch();
+  answer_operation(Kind::kPrepare);
+  const proto::Task late_map = take_task(proto::MAP_TASK);
+  ASSERT_EQ(late_map.map().skipped_run_names_size(), 1);
+  fail_attempts(proto::MAP_TASK, proto::TaskFailure::OTHER);
+  ASSERT_EQ(get_job().state(), proto::FAILED);
+
+  proto::TaskResult result;
+  *result.mutable_split() = create_result(late_map.map().split_id(), kRecordedDigest);
+  result.mutable_split()->set_version_hash(late_map.map().version_hash());
+  finish_task(late_map, result);
+  ASSERT_EQ(submit_job({create_file(0, "listed"), create_file(1, "listed")}), proto::RUNNING);
+  answer_operation(Kind::kPrepare);
+  run_for(1s);
+  EXPECT_NE(take_task(proto::MAP_TASK).map().split_id(), late_map.map().split_id());
+  EXPECT_THAT(tasks, IsEmpty());
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler
