@@ -36,6 +36,17 @@ void InvariantChecker::check_condition(bool condition, std::string_view violatio
   if (!condition && violation_.empty()) violation_ = fmt::format("{} {}", violation, subject);
 }
 
+void InvariantChecker::check_limit(bool condition, std::string_view violation,
+                                   std::string_view subject) {
+  if (!condition && limit_violation_.empty())
+    limit_violation_ = fmt::format("{} {}", violation, subject);
+}
+
+std::string InvariantChecker::get_violation() const {
+  const bool has_both = !violation_.empty() && !limit_violation_.empty();
+  return violation_ + (has_both ? "; before that: " : "") + limit_violation_;
+}
+
 void InvariantChecker::handle_write(const std::string& url) {
   const Result<storage::FileInfo> file = storage_.get_file_info(url);
   if (const auto published = published_versions_.find(url);

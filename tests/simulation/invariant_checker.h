@@ -20,10 +20,13 @@ class InvariantChecker {
   InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input,
                    InputChecker& input_checker);
 
+  // Whether check_condition has failed, which ends the run.
   bool has_violation() const { return !violation_.empty(); }
-  // Returns the first violation, or an empty string.
-  const std::string& get_violation() const { return violation_; }
+  // Returns the first violation of check_condition and of check_limit, or an empty string.
+  std::string get_violation() const;
   void check_condition(bool condition, std::string_view violation, std::string_view subject = {});
+  // For a limit on work or time. The run continues, so that its output is checked too.
+  void check_limit(bool condition, std::string_view violation, std::string_view subject = {});
 
   // Checks a record that a scheduler emits when its state is `state`.
   void check_record(const proto::LogRecord& record, const proto::PersistentState& state);
@@ -52,6 +55,7 @@ class InvariantChecker {
   InputChecker& input_checker_;
   state_log::StateLog observer_;
   std::string violation_;
+  std::string limit_violation_;
   std::map<std::string, std::string> published_versions_;  // By URL.
   std::set<std::string> published_job_ids_;
   std::set<std::string> cancelled_job_ids_;

@@ -11,7 +11,9 @@ constexpr int64_t kWorkLossTimeoutMs = 6000;
 constexpr int64_t kIsolationTimeoutMs = 5000;
 constexpr double kSlowFactor = 5;
 // The documented 5 s, less a heartbeat interval and a sample interval.
-constexpr int64_t kSlowWindowMs = 4400;
+constexpr int64_t kSlowDurationMs = 4400;
+// A disk that has stalled for kSlowDurationMs has had a fifth of its speed over this window.
+constexpr int64_t kSlowWindowMs = 5500;
 constexpr int64_t kHangTimeoutMs = 300'000;
 constexpr int64_t kStallTimeoutMs = 30'000;
 constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
@@ -19,6 +21,18 @@ constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
 constexpr int64_t kHeartbeatDelayMs = 1000;
 // Outages are sampled at this interval, so they count as this much longer.
 constexpr int64_t kSampleIntervalMs = 200;
+
+bool has_runs(ModelWorker& worker) {
+  return std::ranges::any_of(worker.get_disk().runs,
+                             [](const auto& run_set) { return !run_set.second.empty(); });
+}
+
+// Returns the upper median, or 0 without values.
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return values.empty() ? 0 : *middle;
+}
 
 }  // namespace
 
@@ -43,8 +57,9 @@ void LossMonitor::handle_assignment(Node node, const proto::Attempt& attempt,
     world_.waste.record_loss(attempt);
 }
 
-// The leader may act on an absence that no sample has seen.
+// The leader may act on an absence or a pending read that no sample has seen.
 void LossMonitor::handle_repeated_assignment() {
+  find_slow_holders();
   for (Node node = 0; node < workers_.size(); ++node) update_absence(node);
 }
 
@@ -54,6 +69,14 @@ void LossMonitor::handle_record(const proto::LogRecord& record) {
     drained_incarnations_.insert(incarnation);
     for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
     check_large_workers();
+  }
+  if (record.state_change().state() == proto::FAILED) {
+    check_large_workers();
+    if (world_.loop.get_time() - large_worker_absence_ms_ <= kHeartbeatDelayMs) {
+      job_ids_without_large_worker_.insert(record.job_id());
+    } else {
+      job_ids_without_large_worker_.erase(record.job_id());
+    }
   }
   const bool stops_job = record.has_state_change() &&
                          record.state_change().state() != proto::RUNNING &&
@@ -98,6 +121,7 @@ void LossMonitor::handle_timer() {
   find_isolated_reducers();
   find_unreachable_holders();
   find_stalled_attempts();
+  sample_disks();
   find_slow_holders();
   for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
   check_large_workers();
@@ -109,11 +133,11 @@ bool LossMonitor::is_drained(const ModelWorker& worker) const {
 
 void LossMonitor::check_large_workers() {
   const auto is_usable = [&](const auto& worker) {
-    return worker->is_large() && worker->get_process()->is_alive && !is_drained(*worker) &&
-           workers_[worker->get_node()].absent_epochs.empty() &&
+    return worker->is_large() && is_present(*worker) && !is_drained(*worker) &&
            !workers_[worker->get_node()].stall.has_lasted(world_.loop.get_time(), kHangTimeoutMs);
   };
-  if (std::ranges::none_of(world_.workers, is_usable)) has_lost_large_workers_ = true;
+  if (std::ranges::none_of(world_.workers, is_usable))
+    large_worker_absence_ms_ = world_.loop.get_time();
 }
 
 // A reducer that cannot reach half of the holders is isolated, even if the fault is theirs.
@@ -122,9 +146,8 @@ void LossMonitor::find_isolated_reducers() {
   size_t holder_count = 0;
   std::vector<ModelWorker*> impaired_holders;
   for (const auto& worker : world_.workers) {
-    const bool has_runs = std::ranges::any_of(
-        worker->get_disk().runs, [](const auto& plan) { return !plan.second.empty(); });
-    if (!has_runs || !worker->get_process()->is_alive || worker->get_process()->is_paused) continue;
+    const Process& process = *worker->get_process();
+    if (!has_runs(*worker) || !process.is_alive || process.is_paused) continue;
     const WorkerHistory& history = workers_[worker->get_node()];
     holder_count += history.absent_epochs.empty() ? 1 : 0;
     if (history.inbound_outage.has_lasted(now_ms, kIsolationTimeoutMs))
@@ -150,9 +173,8 @@ void LossMonitor::find_unreachable_holders() {
     }
     for (const Node holder : holders) failure_counts[holder].push_back(holders.size());
   }
-  const size_t present_count = std::ranges::count_if(world_.workers, [&](const auto& worker) {
-    return worker->get_process()->is_alive && workers_[worker->get_node()].absent_epochs.empty();
-  });
+  const size_t present_count = std::ranges::count_if(
+      world_.workers, [&](const auto& worker) { return is_present(*worker); });
   for (const auto& [holder, counts] : failure_counts) {
     if ((counts.size() > 1 || present_count <= 2) && counts.size() >= std::ranges::min(counts)) {
       handle_unreachable_holder(holder, kSampleIntervalMs);
@@ -192,22 +214,56 @@ void LossMonitor::find_stalled_attempts() {
   }
 }
 
-// A holder is slow if it has reads to serve, and its disk has had at most a fifth of the speed of
-// another worker's throughout kSlowWindowMs.
-void LossMonitor::find_slow_holders() {
-  double max_work_ms = 0;
+bool LossMonitor::is_present(const ModelWorker& worker) const {
+  return worker.get_process()->is_alive && workers_[worker.get_node()].absent_epochs.empty();
+}
+
+// Returns, by node, whether the disk has had at most a fifth of the median speed since the sample
+// at `sample_index`. Only holders serve, but every worker probes its disk, so both medians count.
+std::vector<bool> LossMonitor::find_slow_disks(size_t sample_index) const {
+  std::vector<double> work_ms;
+  std::vector<double> worker_work_ms;
+  std::vector<double> holder_work_ms;
   for (const auto& worker : world_.workers) {
-    std::deque<double>& times_ms = workers_[worker->get_node()].disk_work_times_ms;
-    times_ms.push_back(worker->get_hardware().disk.get_work_time());
-    if (std::ssize(times_ms) > 1 + kSlowWindowMs / kSampleIntervalMs) times_ms.pop_front();
-    if (worker->get_process()->is_alive)
-      max_work_ms = std::max(max_work_ms, times_ms.back() - times_ms.front());
+    work_ms.push_back(worker->get_hardware().disk.get_work_time() -
+                      disk_work_times_ms_[sample_index][worker->get_node()]);
+    if (!is_present(*worker)) continue;
+    worker_work_ms.push_back(work_ms.back());
+    if (has_runs(*worker)) holder_work_ms.push_back(work_ms.back());
   }
+  const double median_ms = std::max(compute_median(worker_work_ms), compute_median(holder_work_ms));
+  std::vector<bool> is_slow;
+  is_slow.reserve(work_ms.size());
+  for (const double own_ms : work_ms)
+    is_slow.push_back(median_ms > 0 && std::floor(kSlowFactor * own_ms) <= std::ceil(median_ms));
+  return is_slow;
+}
+
+void LossMonitor::sample_disks() {
+  if (!disk_work_times_ms_.empty()) {
+    const std::vector<bool> is_slow = find_slow_disks(disk_work_times_ms_.size() - 1);
+    for (Node node = 0; node < workers_.size(); ++node) {
+      int64_t& duration_ms = workers_[node].slow_duration_ms;
+      duration_ms = is_slow[node] ? duration_ms + kSampleIntervalMs : 0;
+    }
+  }
+  std::vector<double>& times_ms = disk_work_times_ms_.emplace_back();
+  for (const auto& worker : world_.workers)
+    times_ms.push_back(worker->get_hardware().disk.get_work_time());
+  if (std::ssize(disk_work_times_ms_) > 2 + kSlowWindowMs / kSampleIntervalMs)
+    disk_work_times_ms_.pop_front();
+}
+
+// A holder is slow if it has reads to serve, and its disk has been slow in every sample of
+// kSlowDurationMs, or on average over at least kSlowWindowMs.
+void LossMonitor::find_slow_holders() {
+  if (disk_work_times_ms_.empty()) return;
+  const std::vector<bool> is_slow_on_average = find_slow_disks(0);
   for (const auto& worker : world_.workers) {
     WorkerHistory& history = workers_[worker->get_node()];
-    const double work_ms = history.disk_work_times_ms.back() - history.disk_work_times_ms.front();
-    const bool is_slow = worker->has_pending_read() && max_work_ms > 0 &&
-                         std::floor(kSlowFactor * work_ms) <= std::ceil(max_work_ms);
+    const bool is_slow =
+        worker->has_pending_read() &&
+        (history.slow_duration_ms >= kSlowDurationMs || is_slow_on_average[worker->get_node()]);
     if (!std::exchange(history.is_slow, is_slow) && is_slow)
       world_.record_event("holder_is_slow", fmt::format("node={}", worker->get_node()));
     record_relocatable_runs(worker->get_node());

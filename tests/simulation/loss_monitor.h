@@ -44,8 +44,10 @@ class LossMonitor {
   // Whether it is draining, or has been unreachable or stalled for the timeout.
   bool has_lost_runs(Node node) const { return workers_[node].has_lost_runs; }
   bool is_drained(const ModelWorker& worker) const;
-  // Whether at some time each large worker was absent, draining, or stalled for 5 minutes.
-  bool has_lost_large_workers() const { return has_lost_large_workers_; }
+  // Whether each large worker was absent, draining, or stalled for 5 minutes when the job failed.
+  bool has_failed_without_large_worker(const std::string& job_id) const {
+    return job_ids_without_large_worker_.contains(job_id);
+  }
 
  private:
   struct Outage {
@@ -65,7 +67,7 @@ class LossMonitor {
     Outage inbound_outage;
     Outage outbound_outage;
     Outage stall;
-    std::deque<double> disk_work_times_ms;  // Recent samples of the disk's work clock.
+    int64_t slow_duration_ms = 0;  // Of the last samples in which its disk was slow.
     bool is_slow = false;
     std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
@@ -77,6 +79,9 @@ class LossMonitor {
 
   void handle_timer();
   void update_worker(Node node);
+  bool is_present(const ModelWorker& worker) const;
+  std::vector<bool> find_slow_disks(size_t sample_index) const;
+  void sample_disks();
   void find_slow_holders();
   void check_large_workers();
   void find_unreachable_holders();
@@ -88,8 +93,10 @@ class LossMonitor {
 
   World& world_;
   std::set<std::string> drained_incarnations_;
-  bool has_lost_large_workers_ = false;
+  int64_t large_worker_absence_ms_ = 0;  // When last no large worker was usable.
+  std::set<std::string> job_ids_without_large_worker_;
   std::vector<WorkerHistory> workers_;
+  std::deque<std::vector<double>> disk_work_times_ms_;  // Recent samples of each disk's work clock.
 };
 
 }  // namespace rangesort::simulation

@@ -98,7 +98,7 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
            world_.event_counts.contains("fill_scratch")) ||
           (proto::has_code(error, proto::ErrorCode::kPlanImpossible) &&
            world_.large_window_urls.contains(error.path()) &&
-           world_.losses.has_lost_large_workers()),
+           world_.losses.has_failed_without_large_worker(status.job_id())),
       "I8: a recoverable fault failed a job:", error.message());
   if (!error.bad_files().empty()) exclude_named_files(error.message());
 }

@@ -19,8 +19,9 @@ constexpr int64_t kMinLargeWorkerCount = 64;
 constexpr uint32_t kUnlimitedBadFileCount = 1000;
 
 constexpr int64_t kCompletionTimeoutMs = 900'000;
-// The slowest disk needs 4 ms for each slice, and so all of that timeout for this many.
-constexpr int64_t kSlicesPerTimeout = 225'000;
+// A job that exceeds its time limit runs for up to this multiple of it.
+constexpr int64_t kLateCompletionFactor = 10;
+constexpr double kMaxDiskSlowdown = 20;
 constexpr int64_t kCleanupTimeoutMs = 120'000;
 // Exceeds the delays of a late write and of the cleanup that is repeated for it.
 constexpr int64_t kSettlingTimeMs = 6000;
@@ -35,17 +36,32 @@ std::string find_leaked_data(World& world) {
   return world.checker.find_unlisted_file();
 }
 
-// Returns false at the timeout. It grows with the slices of the largest plan, which a stream of
-// unknown size multiplies.
-bool wait_for_completion(World& world, absl::FunctionRef<bool()> is_finished) {
-  const int64_t start_ms = world.loop.get_time();
-  if (world.loop.run_until(start_ms + kCompletionTimeoutMs, is_finished)) return true;
-  const auto slice_count = static_cast<int64_t>(world.max_slice_count);
-  world.record_event("long_job", fmt::format("slice_count={}", slice_count));
-  return world.loop.run_until(start_ms + kCompletionTimeoutMs *
-                                             std::max(slice_count, kSlicesPerTimeout) /
-                                             kSlicesPerTimeout,
-                              is_finished);
+// One disk may have to seek for every slice of the largest plan, as for a stream of many runs. The
+// limit grows by that time on the slowest disk, but not beyond that time at kMaxDiskSlowdown.
+int64_t compute_time_limit_ms(const World& world) {
+  double slowdown = 1;
+  for (const auto& worker : world.workers) {
+    if (worker->get_process()->is_alive)
+      slowdown = std::max(slowdown, worker->get_hardware().disk.get_slowdown());
+  }
+  const double seek_ms = kDiskSeekMs * static_cast<double>(world.max_slice_count);
+  return std::clamp<int64_t>(seek_ms * kMaxDiskSlowdown, kCompletionTimeoutMs,
+                             kCompletionTimeoutMs + seek_ms * slowdown);
+}
+
+void check_completion(World& world, absl::FunctionRef<bool()> is_finished) {
+  EventLoop& loop = world.loop;
+  const int64_t start_ms = loop.get_time();
+  if (loop.run_until(start_ms + kCompletionTimeoutMs, is_finished)) return;
+  world.record_event("long_job", fmt::format("slice_count={}", world.max_slice_count));
+  const int64_t limit_ms = compute_time_limit_ms(world);
+  if (loop.run_until(start_ms + limit_ms, is_finished)) return;
+  world.checker.check_condition(
+      loop.run_until(start_ms + kLateCompletionFactor * limit_ms, is_finished),
+      "I8: a job did not finish after the faults stopped");
+  world.checker.check_limit(
+      false, "I8: a job finished late after the faults stopped:",
+      fmt::format("elapsed_ms={} limit_ms={}", loop.get_time() - start_ms, limit_ms));
 }
 
 // Returns whether all clients succeed however many files stay bad.
@@ -156,8 +172,7 @@ void run_with_random_faults(World& world, bool has_capacity_faults) {
   world.record_event("faults_stopped");
   injector.stop_faults();
   if (input_injector) input_injector->stop_changes(/*repairs_files=*/!accepts_bad_files);
-  checker.check_condition(wait_for_completion(world, is_finished),
-                          "I8: a job did not finish after the faults stopped");
+  check_completion(world, is_finished);
   checker.check_condition(
       !injector.has_only_overloads() || world.event_counts["became leader"] == 1,
       "a standby replaced a leader that kept renewing its lease");
@@ -193,7 +208,7 @@ void check_cleanup(World& world) {
 
 void check_rerun_limit(World& world, uint64_t rerun_count) {
   const WasteChecker::Totals totals = world.waste.compute_totals();
-  world.checker.check_condition(
+  world.checker.check_limit(
       100 * rerun_count <= totals.map_count,
       "I6: more than 1% of the maps reran although no worker was lost:",
       fmt::format("map_rerun_count={} map_count={}", rerun_count, totals.map_count));

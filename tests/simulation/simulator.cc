@@ -43,7 +43,7 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
       run_with_random_faults(world, options.has_capacity_faults);
     }
     for (const auto& [name, count] : world.event_counts) event_counts[name] += count;
-    if (!world.checker.has_violation()) continue;
+    if (world.checker.get_violation().empty()) continue;
     fmt::print("FAILED seed={}: {}\n", seed, world.checker.get_violation());
     ++failure_count;
   }

@@ -21,10 +21,13 @@ uint64_t get_range_bytes(const proto::Range& range) {
 
 }  // namespace
 
+uint64_t WasteChecker::TaskHistory::count_optional_attempts() const {
+  return attempt_count - std::min(attempt_count, 1 + loss_count);
+}
+
 uint64_t WasteChecker::TaskHistory::get_optional_bytes() const {
-  return std::reduce(
-      attempt_bytes.begin() + static_cast<ptrdiff_t>(std::min(attempt_count, 1 + loss_count)),
-      attempt_bytes.end());
+  const auto begin = optional_attempt_bytes.begin();
+  return std::reduce(begin, begin + static_cast<ptrdiff_t>(count_optional_attempts()));
 }
 
 void WasteChecker::TaskHistory::record_outdated_result() {
@@ -67,15 +70,17 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
   job.input_bytes = std::max(job.input_bytes, record.input_bytes());
   ++history.attempt_count;
+  if (history.count_optional_attempts() > history.optional_attempt_bytes.size())
+    history.optional_attempt_bytes.push_back(history.attempt_bytes.back());
   history.node = node;
   history.session_end_count = session_end_counts_[node];
   history.last_attempt_id = attempt.attempt_id();
   history.is_last_attempt_lost = false;
   if (history.get_optional_bytes() > 0) {
     world_.record_event("repeated_without_loss",
-                        fmt::format("kind={} index={} node={} logged_optional_bytes={}",
+                        fmt::format("kind={} index={} node={} size_bytes={} logged_bytes={}",
                                     proto::TaskKind_Name(attempt.kind()), attempt.index(), node,
-                                    record.optional_bytes()));
+                                    history.attempt_bytes.back(), record.optional_bytes()));
     optional_attempt_ids_.insert(attempt.attempt_id());
     check_budget(job, attempt);
   }
@@ -97,8 +102,7 @@ void WasteChecker::handle_map(const proto::Task& task, const proto::JobRecord& r
   const auto result = record.mapped_splits().find(map.split_id());
   const bool has_result = result != record.mapped_splits().end();
   const bool is_mapped = has_result && result->second.version_hash() == map.version_hash();
-  history.attempt_bytes.push_back(is_mapped ? size_bytes
-                                            : std::min(size_bytes, sum_bytes(map.extents())));
+  history.attempt_bytes.push_back(size_bytes);
   if (has_result) ++history.rerun_count;
   if (has_result && !is_mapped && !proto::is_sealed(record)) ++history.explained_rerun_count;
   const std::string& attempt_id = task.attempt().attempt_id();  // Starts with the leader's id.
@@ -128,10 +132,10 @@ void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& att
   const uint64_t budget_bytes = std::max(job.input_bytes * kOptionalPercent / 100,
                                          kMinOptionalTaskCount * job.largest_task_bytes);
   if (optional_bytes <= budget_bytes) return;
-  world_.checker.check_condition(false,
-                                 "I6: re-executed work exceeds lost work by more than the budget:",
-                                 fmt::format("optional_bytes={} budget_bytes={} attempt_id={}",
-                                             optional_bytes, budget_bytes, attempt.attempt_id()));
+  world_.checker.check_limit(false,
+                             "I6: re-executed work exceeds lost work by more than the budget:",
+                             fmt::format("optional_bytes={} budget_bytes={} attempt_id={}",
+                                         optional_bytes, budget_bytes, attempt.attempt_id()));
 }
 
 // The attempt that a job's error names was optional if some worker has its result, or has been

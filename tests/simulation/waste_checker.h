@@ -60,7 +60,9 @@ class WasteChecker {
  private:
   using TaskKey = std::pair<proto::TaskKind, uint64_t>;  // With a split id or a range index.
   struct TaskHistory {
-    std::vector<uint64_t> attempt_bytes;  // The size of each attempt, as far as it was known.
+    std::vector<uint64_t> attempt_bytes;  // The true size of each attempt.
+    // Of those that no loss had justified when they started. A later attempt may read other files.
+    std::vector<uint64_t> optional_attempt_bytes;
     uint64_t attempt_count = 0;
     uint64_t rerun_count = 0;
     uint64_t explained_rerun_count = 0;  // Includes the repetitions of those that were lost.
@@ -77,6 +79,7 @@ class WasteChecker {
     std::string last_attempt_id;
     bool is_last_attempt_lost = false;
 
+    uint64_t count_optional_attempts() const;
     uint64_t get_optional_bytes() const;
     // Counts as a loss, unless the last attempt is lost already.
     void record_outdated_result();
