@@ -67,7 +67,9 @@ CLI::Option* OptionSet::add_strings(const Description& description,
 }
 
 CLI::Option* OptionSet::add_url(const Description& description, std::string& target) {
-  return add_value(description, target, storage::normalize_url)->transform(expand_home_directory);
+  return add_value(description, target,
+                   [](std::string_view text) { return storage::normalize_url(text); })
+      ->transform(expand_home_directory);
 }
 
 Status OptionSet::apply_config_file(const std::string& path,

@@ -14,21 +14,23 @@
 namespace rangesort::client {
 namespace {
 
-void add_directory_links(std::string_view text, proto::JobRequest& request) {
-  for (const std::string& link_url : storage::list_link_urls(text)) {
+Status add_directory_links(std::string_view text, proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> link_urls, storage::list_link_urls(text));
+  for (const std::string& link_url : link_urls) {
     std::error_code error;
-    if (!std::filesystem::is_directory(link_url, error)) return;
+    if (!std::filesystem::is_directory(link_url, error)) break;
     proto::DirectoryLink& link = *request.add_links();
     link.set_url(storage::normalize_url(link_url).value_or(link_url));
     link.set_link_url(link_url);
   }
+  return absl::OkStatus();
 }
 
 Status add_input_url(std::string_view option_name, std::string_view text, InputPaths& paths,
                      proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const std::string url, paths.add_input(option_name, text));
   request.add_input_urls(url);
-  add_directory_links(text, request);
+  RS_RETURN_IF_ERROR(add_directory_links(text, request));
   if (is_s3_url(url) && text.ends_with('/') && !url.ends_with('/')) request.add_prefix_urls(url);
   return absl::OkStatus();
 }
@@ -105,7 +107,9 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   RS_ASSIGN_OR_RETURN(
       *request.mutable_input_options(),
       make_input_options(options, paths, request.output_url(), *request.mutable_listing_refusal()));
-  for (const std::string& text : options.excluded_output_urls) add_directory_links(text, request);
+  for (const std::string& text : options.excluded_output_urls) {
+    RS_RETURN_IF_ERROR(add_directory_links(text, request));
+  }
   request.set_key(layout.format_specification());
   RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
                       output::normalize_columns(options.columns, layout));
@@ -125,8 +129,8 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
 }
 
 Result<std::string> resolve_url_option(std::string_view option_name, std::string_view text) {
-  Result<std::string> url = storage::normalize_url(text);
-  if (url.ok()) return url;
+  Result<std::string> url = storage::normalize_url(text, storage::IoErrors::kReported);
+  if (url.ok() || absl::IsUnavailable(url.status())) return url;
   return make_error(StatusCode::kInvalidArgument, "{}: {}", option_name, get_message(url.status()));
 }
 

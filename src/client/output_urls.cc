@@ -144,7 +144,8 @@ Status add_output_url(std::string_view option_name, const std::string& argument,
   RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
   outputs.urls.push_back(url);
   outputs.job_ids.push_back(job_id);
-  for (std::string& link_url : storage::list_link_urls(text)) {
+  RS_ASSIGN_OR_RETURN(std::vector<std::string> link_urls, storage::list_link_urls(text));
+  for (std::string& link_url : link_urls) {
     if (is_late_output_url(link_url)) outputs.linked_late_urls.insert(url);
     outputs.link_urls.push_back(std::move(link_url));
   }

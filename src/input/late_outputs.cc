@@ -19,7 +19,8 @@ std::vector<std::string> list_output_paths(const std::string& output_url,
   };
   const std::string target_url = storage::normalize_url(output_url).value_or(output_url);
   add_url(target_url);
-  std::ranges::for_each(storage::list_link_urls(output_url), add_url);
+  std::ranges::for_each(storage::list_link_urls(output_url).value_or(std::vector<std::string>()),
+                        add_url);
   for (const proto::DirectoryLink& link : request.links()) {
     if (link.url() == target_url) add_url(link.link_url());
   }

@@ -236,8 +236,10 @@ class UrlExpander {
   // A hidden directory in which a job stages its output stands for records.
   Status check_hidden_entry(const std::string& directory_url, const Entry& entry) {
     const std::string& url = entry.file.url;
-    if (entry.type != Type::kDirectory || is_excluded(options_, url)) return absl::OkStatus();
     const std::string name = storage::get_base_name(url);
+    const bool may_be_staging = entry.type == Type::kDirectory ||
+                                (entry.type == Type::kUnknown && parse_staging_name(name));
+    if (!may_be_staging || is_excluded(options_, url)) return absl::OkStatus();
     std::string output_url = directory_url;
     if (const std::optional<std::string> output_name = parse_staging_name(name)) {
       output_url = storage::join_url(directory_url, *output_name);
@@ -245,7 +247,7 @@ class UrlExpander {
         return absl::OkStatus();
       RS_ASSIGN_OR_RETURN(const Entries manifest, reader_.find_entries(storage::join_url(
                                                       output_url, output::kManifestName)));
-      if (!manifest.empty()) return absl::OkStatus();
+      if (!manifest.empty()) return keep_outage(manifest.front().error);
     } else {
       RS_ASSIGN_OR_RETURN(const bool is_staging, is_data_directory(url));
       if (!is_staging) return absl::OkStatus();

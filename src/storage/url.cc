@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <filesystem>
 #include <system_error>
 #include <vector>
@@ -41,9 +42,18 @@ Result<std::string> normalize_s3_url(std::string_view text, std::string location
   return std::string(kS3Scheme) + location;
 }
 
+// Returns kUnavailable if `error` of readlink does not show whether `path` is a link.
+Status check_readlink_error(const std::error_code& error, const std::string& path) {
+  constexpr int kIoErrorNumbers[] = {EIO, EINTR, ENOTCONN, ESTALE, ETIMEDOUT};
+  if (std::ranges::count(kIoErrorNumbers, error.value()) == 0) return {};
+  return change_error_code(make_errno_error(error.value(), "readlink", path),
+                           StatusCode::kUnavailable);
+}
+
 // Unlike weakly_canonical, also resolves links whose target is absent and links that follow a
 // `..`, so that the result is the same before and after the path is created.
-Result<std::string> resolve_path(std::string resolved, const std::string& path, int& link_count) {
+Result<std::string> resolve_path(std::string resolved, const std::string& path, IoErrors io_errors,
+                                 int& link_count) {
   if (path.starts_with('/')) resolved.assign(1, '/');
   const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
   for (const std::string& component : components) {
@@ -53,11 +63,12 @@ Result<std::string> resolve_path(std::string resolved, const std::string& path, 
     std::error_code error;
     const std::string target = std::filesystem::read_symlink(next, error);
     if (error) {
+      if (io_errors == IoErrors::kReported) RS_RETURN_IF_ERROR(check_readlink_error(error, next));
       resolved = next;
     } else if (++link_count > kMaxSymbolicLinkCount) {
       return make_url_error(next, "too many levels of symbolic links");
     } else {
-      RS_ASSIGN_OR_RETURN(resolved, resolve_path(resolved, target, link_count));
+      RS_ASSIGN_OR_RETURN(resolved, resolve_path(resolved, target, io_errors, link_count));
     }
   }
   return resolved;
@@ -84,7 +95,7 @@ bool is_below_url(std::string_view url, std::string_view directory_url) {
   return url.size() > directory_url.size() && url.starts_with(join_url(directory_url, ""));
 }
 
-Result<std::string> normalize_url(std::string_view text) {
+Result<std::string> normalize_url(std::string_view text, IoErrors io_errors) {
   if (text.empty()) return make_url_error(text, "must not be empty");
   if (text.size() > kMaxUrlBytes) {
     return make_url_error(fmt::format("{}...", text.substr(0, kShownUrlBytes)),
@@ -105,10 +116,10 @@ Result<std::string> normalize_url(std::string_view text) {
   path = std::filesystem::absolute(path, error);
   if (error) return make_errno_error(error.value(), "getcwd", text);
   int link_count = 0;
-  return resolve_path("/", path, link_count);
+  return resolve_path("/", path, io_errors, link_count);
 }
 
-std::vector<std::string> list_link_urls(std::string_view text) {
+Result<std::vector<std::string>> list_link_urls(std::string_view text) {
   constexpr std::string_view kFileScheme = "file://";
   std::vector<std::string> urls;
   if (is_s3_url(text)) return urls;
@@ -121,8 +132,11 @@ std::vector<std::string> list_link_urls(std::string_view text) {
       path = path.parent_path();
     }
     const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    RS_RETURN_IF_ERROR(check_readlink_error(error, path));
     if (error) break;
-    const Result<std::string> parent_url = normalize_url(path.parent_path().native());
+    const Result<std::string> parent_url =
+        normalize_url(path.parent_path().native(), IoErrors::kReported);
+    if (absl::IsUnavailable(parent_url.status())) return parent_url.status();
     if (!parent_url.ok()) break;
     urls.push_back(join_url(*parent_url, path.filename().native()));
     path = *parent_url / target;
