@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr auto kRenewalMargin = 5min;
 // Bounds the load on a source that fails, or keeps returning credentials that are about to expire.
 constexpr auto kMinRenewalInterval = 1s;
+// A file that is written one key at a time briefly holds a mix of old and new credentials.
+constexpr auto kMaxReplacementDuration = 1min;
 
 bool is_expired_token_code(std::string_view error_code) {
   // MinIO deletes an expired token, and then does not know its key.
@@ -51,13 +53,14 @@ bool CredentialCache::handle_refusal(const S3Credentials& credentials,
   if (credentials.expiry_time && !has_expired) return false;
   const Clock::time_point refusal_time = Clock::now();
   const MutexLock lock(&fetch_mutex_);
+  if (has_expired) replacement_end_time_ = refusal_time + kMaxReplacementDuration;
   // One fetch serves all requests that were refused before it. Those with an expired token are
   // repeated in any case, so they need not fetch every time.
   if (get_credentials() == credentials &&
       last_fetch_time_ < refusal_time - (has_expired ? kMinRenewalInterval : 0s)) {
     renew_credentials();
   }
-  return has_expired || get_credentials() != credentials;
+  return refusal_time < replacement_end_time_ || get_credentials() != credentials;
 }
 
 void CredentialCache::renew_credentials() {
