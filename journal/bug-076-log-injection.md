@@ -16,6 +16,8 @@ The name of a truncated file wrote ESC and a false `job_succeeded` line to the l
 
 `write_log_line` escapes each line with the function that the clients already used. The page does the same in `convertToNode`, through which all text enters it; only an alert's own line breaks bypass it.
 
+The model tester "operator3" (find 13, on 6491d93) found raw file names in the Python reader's warnings. `OutputWarning` now escapes them as the program does. `test_file_name_forges_no_line_in_a_warning` failed before.
+
 ## Cost
 
 One pass over each log line.

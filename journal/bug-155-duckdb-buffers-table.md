@@ -12,11 +12,15 @@ A table of 1 GB took 1.3 GB with `memory_limit='200MB'`, in DuckDB 1.5.1 with py
 
 ## Cause
 
-Not traced. `Table.__arrow_c_stream__` (`python/rangesort/arrow.py`) hands the stream to Arrow's threads, which probably read ahead without a bound.
+DuckDB passes an object with `__arrow_c_stream__` to a scanner of `pyarrow.dataset`, which reads ahead without a bound. While a query stalled after ten rows, a generator without rangesort produced all of its 3,000 batches. It produced 36 if `pyarrow.dataset` could not be imported, or if DuckDB got the stream's capsule itself.
 
 ## Fix
 
-Not attempted yet.
+None found in this package.
+
+- A capsule can be scanned only once, whereas `open_table` promises a table for any number of scans.
+- Hiding `pyarrow.dataset` would break other users of it in the process.
+- Waiting until earlier batches are freed would block a consumer that keeps all of them, such as Polars.
 
 ## Tests
 

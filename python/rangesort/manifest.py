@@ -1,6 +1,7 @@
 """The manifest of a sorted output. See docs/formats.md."""
 
 import dataclasses
+import re
 from typing import Any
 
 from rangesort.documents import decode_url, open_document
@@ -14,10 +15,18 @@ CHECKSUM_MODULUS = 2**64
 BLOCK_CHECKSUM_BYTES = 8
 # The only version whose manifests have no checksum. Any other has lost it.
 UNCHECKED_PROGRAM_VERSION = "1.0.0"
+# As in the program's diagnostics: controls, bidirectional overrides and bytes that are not UTF-8.
+UNPRINTABLE_TEXT = re.compile("[\x00-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\udc80-\udcff]+")
 
 
 class OutputWarning(UserWarning):
     """An output may lack input records, or has no block checksums."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(UNPRINTABLE_TEXT.sub(
+            lambda match: "".join(f"\\x{byte:02x}"
+                                  for byte in match[0].encode(errors="surrogateescape")),
+            message))
 
 
 @dataclasses.dataclass(frozen=True)

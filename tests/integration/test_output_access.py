@@ -149,6 +149,20 @@ def test_late_output_below_a_setgid_parent_gets_a_restricted_mode(cluster, mode)
 
 
 @needs_root
+def test_late_output_inherits_the_group_of_a_first_output_that_root_restored(cluster):
+    root = create_directory(cluster.storage.root / "sorted", mode=0o2755, owner=SERVICE_ID,
+                            group=BILLING_GROUP_ID)
+    use_service_user(cluster)
+    cluster.start(1)
+    nights, day = Nights(cluster), "2027-03-01"
+    for name in ("a.dat", "b.dat"):
+        nights.deliver_file(day, name)
+        nights.sort_day(day)
+        os.chown(root / day, 0, -1)
+    assert {path.stat().st_gid for path in root.glob("2027*-late-1/*")} == {BILLING_GROUP_ID}
+
+
+@needs_root
 def test_former_owner_keeps_access_through_the_acl(cluster):
     service_entry = (NAMED_USER, 7, SERVICE_ID)
     output = create_directory(cluster.storage.root / "output", owner=ANALYST_ID, group=SERVICE_ID,

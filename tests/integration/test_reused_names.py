@@ -2,6 +2,7 @@
 
 import pytest
 
+import rangesort
 from support.checker import read_manifest
 from support.inputs import InputTree
 from support.outputs import serialize_manifest
@@ -276,3 +277,11 @@ def test_later_night_at_the_url_of_a_merged_night_does_not_hide_its_missing_file
     sort_next_night_at_same_urls(tree)
     assert member in read_warnings(tree, "archive", "night", "night-late-1")
     assert run_job(tree, ["archive", "night", "night-late-1"], "next-archive")[member]
+
+
+def test_file_name_forges_no_line_in_a_warning(tree):
+    tree.write_files("inbox/a.dat")
+    tree.storage.write_file("inbox/b\x1b[2J\nforged\u202e.dat", b"bad")
+    run_job(tree, ["inbox"], "night")
+    with pytest.warns(rangesort.OutputWarning, match=r"b\\x1b\[2J\\x0aforged\\xe2\\x80\\xae"):
+        rangesort.SortedOutput(tree.get_url("night"))
