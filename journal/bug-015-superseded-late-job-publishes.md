@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a late job whose commit was already decided, and then interrupted by a takeover or an outage, is still published if its night is deleted meanwhile, so its records can be in two outputs. The job and its readers usually warn. Let a night's jobs end before deleting it, or delete the late output too and repeat the nightly command. On any storage, an excluded manifest that is briefly unreadable after such an interruption leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
+Known issue: An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -25,8 +25,8 @@ repeated command takes the present outputs, and keeps the ranges if the job's fi
 unsorted.
 
 The listing alone would not do: a night that is sorted again without a withdrawn file shows no
-overlap. Commit times would depend on clocks. A decided commit is withdrawn in this case only if no
-publisher can still complete it (see below).
+overlap. Commit times would depend on clocks. A decided commit is withdrawn in this case, and its
+publishers are stopped (see below).
 
 The late outputs that a named output implies are pinned too. The first fix missed them (model tester
 "identity", find 9; `test_late_job_fails_once_an_earlier_late_output_is_deleted`).
@@ -48,14 +48,15 @@ On S3, two forms of the withdrawal failed:
   moved, so the files of a published output were deleted, and a delayed PUT listed deleted files. A
   job with a second decision still kept its files, and was published after `cancel`.
 
-A store can neither stop a publisher nor show its trace, so the rule of 1.2 applies again: a decision
-whose ranges are intact is completed, and `cancel` is refused. The output gets an `input_warning`,
-unless the old leader's manifest is first. A job whose files were deleted with its night still fails,
-and no file of a decision is deleted. A marker at the manifest's key was rejected, because a user
-deletes it with the night.
+For a while, such a decision was therefore completed with a warning. Since bug 39's fix, a store can
+stop a publisher, so S3 has the rule of POSIX: the job fails and is released, and its cleanup stops
+the publishers before it reads the manifest. If one was faster, the job succeeds. A store still shows
+no trace of a moved manifest, so no file of the decision is deleted. The error names their directory,
+and a glob that matches it warns or fails until the user deletes it or sorts that output again. A
+marker at the manifest's key was rejected, because a user deletes it with the night.
 
 The same tester found that an excluded manifest that was merely unreadable after a takeover
-discarded all ranges. Such a decision is now completed with that warning on either storage.
+discarded all ranges. Such a decision is now completed with an `input_warning` on either storage.
 
 The model tester "final2" showed on bfb08d1 that this warning stays after the manifest is readable
 again, because it is part of the published manifest (find 6). That is open: a repair needs the commit
@@ -76,15 +77,16 @@ job until its commit, as it already did until its seal. The request gains an opt
 `test_late_job_fails_once_its_night_is_superseded` and
 `test_late_job_fails_if_another_late_output_has_taken_its_file`: the job succeeded before the fix.
 `test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files` covers the recovery. The original
-script passes with the restored backup. Its two `--running` forms wait for a second job, which the
-nightly command now submits only after the late job has ended; without that wait, both pass.
+script passes with the restored backup. With `--running`, it waits for a third job, which the
+nightly command now submits only after the late job has ended. With that wait replaced by a pause,
+both such forms pass on 6491d93.
 
 `test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits` and
 `test_old_leader_does_not_publish_a_superseded_job` found a published output
 before the later fixes.
 
 `test_successor_deletes_no_file_of_a_late_output_whose_manifest_was_moved` found the files deleted;
-`test_decision_that_an_old_leader_can_publish_is_not_withdrawn` and
-`test_unreadable_exclusion_discards_no_decided_range` found the job failed. The S3 forms of
-`test_old_leader_does_not_publish_a_superseded_job` are now the expected failures in
-`tests/known_bugs/test_known_superseded_commit.py`.
+`test_unreadable_exclusion_discards_no_decided_range` found the job failed. On S3,
+`test_paused_leader_does_not_publish_a_superseded_job` and
+`test_delayed_request_does_not_publish_a_cancelled_job` found the job published. They replace
+`test_decision_that_an_old_leader_can_publish_is_not_withdrawn`, which required that publication.

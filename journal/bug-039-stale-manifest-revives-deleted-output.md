@@ -1,8 +1,6 @@
 # Bug 39: on S3, an old leader writes its manifest into a deleted output
 
-State: partly fixed
-
-Known issue: On S3, a manifest PUT that the network delays until after its output was published and deleted creates the manifest again; readers then report missing files, never wrong records; delete that manifest again.
+State: fixed
 
 Found by the model tester "leads" (find 5), on 2b3457f.
 
@@ -19,31 +17,44 @@ files were checked only at the start of the publication.
 
 ## Fix
 
-Each attempt of the manifest's PUT now follows a check that the first range still exists. It joins
-the existing check that the manifest is absent, and both are repeated if they took over 2 s, which
-is less than a takeover. That stops a leader that is paused anywhere but between this check and the
-send.
+The first fix checked, just before each attempt of the manifest's PUT, that the first range still
+existed. That stopped a paused leader, but no PUT that was already on its way: to the store, it
+equals the first publication into an empty prefix.
 
-A PUT that is already on its way is not stopped: to the store, it equals the first publication into
-an empty prefix. Two remedies were examined.
+The manifest is now a multipart upload of one part, which can be aborted. A publisher writes a marker
+into the staging directory, creates the upload, checks that `.unfinished` exists and the manifest does
+not, and completes the upload with `If-None-Match`. Cleanup aborts the manifest's uploads if it finds
+such a marker. For a withdrawn decision (bug 15), it deletes `.unfinished` first, and reads the
+manifest last. A publisher thus fails its check, or its upload is aborted, or its manifest is found.
 
-- The publisher deletes its manifest if it finds the ranges gone afterwards. A delayed PUT may have
-  no publisher left, and a stale DELETE could remove a later job's manifest, which is worse.
-- The manifest is a multipart upload, which the winner aborts before it reports success. This was
-  tried with boto3 against MinIO of January 2025, and works there: the old upload was listed, and
-  after its abort and the manifest's deletion, both a delayed completion and a duplicate of the
-  winner's got `NoSuchUpload`. Each of 150 races of four completions with `If-None-Match` had one
-  winner. It is not in the product. It replaces the request on which every commit's atomicity
-  rests, and cannot be tested on Amazon S3 here. It would refuse stores that enforce the condition
-  only on PUT, and need `s3:ListBucketMultipartUploads` for every job. A mistake there would replace
-  a manifest silently, whereas this bug gives readers an error.
+The cleanup of an earlier job can abort the upload of a later one, which then repeats it. Some stores
+have enforced `If-None-Match` only on PUT, so the probe of an output's store tests a completion too.
+
+On MinIO of January 2025 with four drives, each of 150 races of four completions had one winner, and in
+150 races with an abort no object appeared after the abort's reply. The abort won only one of those.
+Amazon S3 is not tested.
+
+Not stopped are a PUT of an earlier release, an upload that the store does not list, and a publisher
+that resumes just after a second replaced leader has created `.unfinished` again.
+
+Rejected: the publisher deletes its manifest if it finds the ranges gone afterwards. A delayed PUT may
+have no publisher left, and a stale DELETE could remove a later job's manifest, which is worse.
 
 ## Cost
 
-One GET of one byte for each commit on S3.
+On S3, a commit has five more requests than in 1.2, and its last one is no longer sent twice after
+0.5 s. A coordinator's first job in a bucket has six more for the probe. A store that ignores the
+condition of a completion is refused as an output. The bucket's event for the manifest is
+`CompleteMultipartUpload` instead of `Put`.
 
 ## Tests
 
-`test_old_leader_writes_no_manifest_into_a_deleted_output` found the manifest before the fix. The
-original script passes, but fails with `--delayed-put`, as does the expected failure
-`test_delayed_put_writes_no_manifest_into_a_deleted_output`.
+`test_old_leader_writes_no_manifest_into_a_deleted_output` found the manifest before the first fix, and
+`test_delayed_request_writes_no_manifest_into_a_deleted_output` before the second. The other tests in
+`tests/faults/test_manifest_upload.py` cover an aborted upload and the probe.
+
+The fault tests that altered the manifest's PUT now alter its completion, and those for a range's
+upload name a range, so that the probe does not take their faults.
+`test_delayed_commit_whose_retry_is_refused_keeps_its_files` also denies the abort, which would
+otherwise stop its delayed request.
+The tests' list of unfinished uploads leaves out those of other buckets, which MinIO includes.

@@ -315,6 +315,12 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
         job.staging_url(), [&](const std::string& url) { return url != job.staging_url(); });
     if (!status.ok()) return {.status = status};
   }
+  // The manifest is read afterwards, because a publisher of the withdrawn decision may be faster.
+  if (operation.kind == Kind::kCleanUp && job.state() != proto::SUCCEEDED &&
+      !job.committed_url_hashes().empty()) {
+    const Status status = storage.stop_publishers(job.staging_url());
+    if (!status.ok()) return {.status = status};
+  }
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return {.status = manifest.status()};
   if (operation.kind == Kind::kCleanUp) {

@@ -10,14 +10,14 @@
 #include "base/status.h"
 #include "proto/job.pb.h"
 #include "sort/record_layout.h"
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::output {
 
 // Readers of version 1 would take a compressed file for records, so it has another.
 inline constexpr uint32_t kRawManifestFormatVersion = 1;
 inline constexpr uint32_t kCompressedManifestFormatVersion = 2;
-inline constexpr std::string_view kManifestName = "_manifest.json";
+using storage::kManifestName;
 
 struct ManifestRange {
   std::string path;  // Relative to the output URL.

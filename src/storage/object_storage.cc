@@ -82,17 +82,16 @@ Status ObjectStorage::publish(const PublishRequest& request) {
         ignore_already_exists(create_if_absent(join_url(request.output_url, path), content)));
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", manifest_url));
-  // A successor's manifest stops a stale publisher only until a user deletes the output.
-  RS_RETURN_IF_ERROR(create_dependent_file(
-      manifest_url, request.manifest.content,
-      request.data_files.empty() ? "" : request.data_files.front().staged_url));
+  RS_RETURN_IF_ERROR(create_manifest(manifest_url, request));
   return inject_fault("publish.done", request.output_url);
 }
 
-Status ObjectStorage::create_dependent_file(const std::string& url, std::string_view content,
-                                            const std::string& required_url) {
-  if (!required_url.empty()) RS_RETURN_IF_ERROR(get_file_info(required_url).status());
-  return create_if_absent(url, content);
+Status ObjectStorage::create_manifest(const std::string& url, const PublishRequest& request) {
+  // A successor's manifest stops a stale publisher only until a user deletes the output.
+  if (!request.data_files.empty()) {
+    RS_RETURN_IF_ERROR(get_file_info(request.data_files.front().staged_url).status());
+  }
+  return create_if_absent(url, request.manifest.content);
 }
 
 // An object is durable before it is visible.

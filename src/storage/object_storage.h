@@ -35,10 +35,8 @@ class ObjectStorage : public OutputStorage {
  protected:
   static bool is_staging_url(const std::string& url);
 
-  // As create_if_absent. Unless `required_url` is empty, returns kNotFound if that file is absent
-  // just before the write.
-  virtual Status create_dependent_file(const std::string& url, std::string_view content,
-                                       const std::string& required_url);
+  // The last step of publish.
+  virtual Status create_manifest(const std::string& url, const PublishRequest& request);
 
   // Deletes staged files, and the unfinished writes that they stand for.
   virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;

@@ -12,6 +12,8 @@
 
 namespace rangesort::storage {
 
+inline constexpr std::string_view kManifestName = "_manifest.json";
+
 struct PublishRequest {
   struct DataFile {
     std::string staged_url;
@@ -62,6 +64,10 @@ class OutputStorage : public Storage {
   // kAlreadyExists if an output is there, possibly from an earlier call with the same request;
   // kNotFound if a data file is absent; and kFailedPrecondition if one has another version.
   virtual Status publish(const PublishRequest& request) = 0;
+
+  // Once this has succeeded, no publish of `staging_url` takes effect until prepare_directory.
+  // Where the default applies, only delete_staging stops a publisher.
+  virtual Status stop_publishers(const std::string& /*staging_url*/) { return {}; }
 
   // Makes a visible output durable: its publisher may have crashed before doing so.
   virtual Status sync_output(const std::string& output_url) = 0;

@@ -317,7 +317,11 @@ Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
     return send_attempt(inherit_options(make_first_byte_request(url), request), timeout).status();
   };
   const auto check_objects = [&]() -> Status {
-    if (!request.required_url.empty()) RS_RETURN_IF_ERROR(read_first_byte(request.required_url));
+    if (!request.required_url.empty()) {
+      Status status = read_first_byte(request.required_url);
+      // An empty object has no first byte.
+      if (!status.ok() && !absl::IsFailedPrecondition(status)) return status;
+    }
     const Status status = read_first_byte(request.url);
     if (!status.ok()) return ignore_not_found(status);
     return make_storage_error(StatusCode::kFailedPrecondition, request.url, "exists");

@@ -68,12 +68,10 @@ Result<S3Response> send_hedged_read(S3Client& client, const S3Request& request) 
   return send_hedged_request(client, request).response;
 }
 
-Status create_object(S3Client& client, const std::string& url, std::string_view content,
-                     const std::string& required_url) {
+Status create_object(S3Client& client, const std::string& url, std::string_view content) {
   S3Request request = make_put_request(url, content);
   request.http.headers.emplace("if-none-match", "*");
   request.requires_absence = true;
-  request.required_url = required_url;
   request.is_paced = false;
   Status status = send_conditional_put(client, request);
   if (!absl::IsFailedPrecondition(status)) return status;

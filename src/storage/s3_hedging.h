@@ -13,8 +13,7 @@ namespace rangesort::storage {
 // As S3Client::send_request. Requires: `request` changes nothing.
 Result<S3Response> send_hedged_read(S3Client& client, const S3Request& request);
 
-// See Storage::create_if_absent, and S3Request for `required_url`.
-Status create_object(S3Client& client, const std::string& url, std::string_view content,
-                     const std::string& required_url = {});
+// See Storage::create_if_absent.
+Status create_object(S3Client& client, const std::string& url, std::string_view content);
 
 }  // namespace rangesort::storage

@@ -2,6 +2,7 @@
 
 #include "base/random_id.h"
 #include "storage/s3_put.h"
+#include "storage/s3_upload.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
@@ -41,12 +42,24 @@ Status check_conditional_put(S3Client& client, const std::string& url) {
       "the store does not enforce If-None-Match on PUT, which an atomic commit requires");
 }
 
+// Requires: `url` exists.
+Status check_conditional_upload(S3Client& client, const std::string& url) {
+  Status status = complete_conditional_upload(client, {.url = url}, kProbeContent,
+                                              url + std::string(kUploadMarkerSuffix));
+  if (absl::IsFailedPrecondition(status)) return {};
+  if (!status.ok() && !absl::IsUnimplemented(status)) return status;
+  return make_storage_error(StatusCode::kInvalidArgument, get_parent_url(url),
+                            "the store does not enforce If-None-Match on CompleteMultipartUpload, "
+                            "which an atomic commit requires");
+}
+
 }  // namespace
 
-Status probe_store(S3Client& client, const std::string& directory_url) {
+Status probe_store(S3Client& client, const std::string& directory_url, bool is_output) {
   const std::string url = join_url(directory_url, ".probe-" + generate_random_id());
   Status status = check_streamed_put(client, url);
   if (status.ok()) status = check_conditional_put(client, url);
+  if (status.ok() && is_output) status = check_conditional_upload(client, url);
   const Status delete_status =
       client
           .send_request({.http = {.method = "DELETE"}, .url = url, .is_best_effort = !status.ok()})

@@ -8,7 +8,8 @@
 namespace rangesort::storage {
 
 // Writes and deletes a small object below `directory_url`. Returns kInvalidArgument unless the
-// store keeps exactly the content of a streamed PUT and enforces If-None-Match.
-Status probe_store(S3Client& client, const std::string& directory_url);
+// store keeps exactly the content of a streamed PUT and enforces If-None-Match: on a PUT, and with
+// `is_output` also on a multipart upload.
+Status probe_store(S3Client& client, const std::string& directory_url, bool is_output);
 
 }  // namespace rangesort::storage

@@ -7,6 +7,7 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "base/random_id.h"
 #include "base/resource_limits.h"
 #include "storage/s3_hedging.h"
 #include "storage/s3_probe.h"
@@ -25,6 +26,9 @@ constexpr uint64_t kMaxRequestBytes = 64 * kMiB;
 // GETs for each CPU. That is more than a CPU can sort. Small GETs are bound by latency instead.
 constexpr uint64_t kLargeReadsPerCpu = 2;
 constexpr uint64_t kMinLargeReadBytes = 16 * kMiB;
+
+// Starts the name of a marker in a staging directory that stands for an upload of the manifest.
+constexpr std::string_view kManifestMarkerPrefix = ".manifest-";
 
 // Stores differ in whether they quote an ETag.
 std::string parse_version(std::string etag) {
@@ -277,28 +281,61 @@ Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(
 }
 
 Status S3Storage::create_if_absent(const std::string& url, std::string_view content) {
-  return create_dependent_file(url, content, /*required_url=*/{});
-}
-
-Status S3Storage::create_dependent_file(const std::string& url, std::string_view content,
-                                        const std::string& required_url) {
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
-  RS_RETURN_IF_ERROR(create_object(*client_, url, content, required_url));
+  RS_RETURN_IF_ERROR(create_object(*client_, url, content));
   return inject_fault("create.done", url);
 }
 
+// A publisher creates its upload, and then checks the unfinished marker. stop_publishers deletes
+// that marker, and then aborts the uploads. So it either fails the check or finds the upload.
+Status S3Storage::create_manifest(const std::string& url, const PublishRequest& request) {
+  RS_RETURN_IF_ERROR(inject_fault("create.write", url));
+  const std::string marker_name =
+      fmt::format("{}{}{}", kManifestMarkerPrefix, generate_random_id(), kUploadMarkerSuffix);
+  const std::string unfinished_url = join_url(request.staging_url, kUnfinishedMarkerName);
+  Status status = complete_conditional_upload(
+      *client_,
+      {.url = url, .requires_absence = true, .required_url = unfinished_url, .is_paced = false},
+      request.manifest.content, join_url(request.staging_url, marker_name));
+  if (absl::IsFailedPrecondition(status)) {
+    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
+  }
+  // The cleanup of an earlier job for this output aborts any upload of the manifest.
+  if (absl::IsNotFound(status) && get_attached_path(status) != unfinished_url) {
+    return change_error_code(status, StatusCode::kUnavailable);
+  }
+  RS_RETURN_IF_ERROR(status);
+  return inject_fault("create.done", url);
+}
+
+Status S3Storage::stop_publishers(const std::string& staging_url) {
+  RS_RETURN_IF_ERROR(delete_file(join_url(staging_url, kUnfinishedMarkerName)));
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_files(staging_url));
+  for (const FileInfo& file : files) RS_RETURN_IF_ERROR(abort_marked_uploads(file.url));
+  return {};
+}
+
+Status S3Storage::abort_marked_uploads(const std::string& url) {
+  if (!url.ends_with(kUploadMarkerSuffix)) return {};
+  const std::string output_url = get_parent_url(get_parent_url(get_parent_url(url)));
+  return abort_uploads(*client_, get_base_name(url).starts_with(kManifestMarkerPrefix)
+                                     ? join_url(output_url, kManifestName)
+                                     : url.substr(0, url.size() - kUploadMarkerSuffix.size()));
+}
+
 Status S3Storage::prepare_directory(const std::string& directory_url) {
-  const std::string bucket = get_s3_bucket(directory_url);
+  const bool is_output = is_staging_url(directory_url);
+  const std::pair bucket(get_s3_bucket(directory_url), is_output);
   const auto is_probed = [&] {
     const MutexLock lock(&mutex_);
     return probed_buckets_.contains(bucket);
   };
   if (!is_probed()) {
-    RS_RETURN_IF_ERROR(probe_store(*client_, directory_url));
+    RS_RETURN_IF_ERROR(probe_store(*client_, directory_url, is_output));
     const MutexLock lock(&mutex_);
     probed_buckets_.insert(bucket);
   }
-  if (!is_staging_url(directory_url)) return {};
+  if (!is_output) return {};
   return ignore_already_exists(
       create_object(*client_, join_url(directory_url, kUnfinishedMarkerName), ""));
 }
@@ -311,12 +348,8 @@ Status S3Storage::delete_file(const std::string& url) {
 
 Status S3Storage::delete_staged_files(const std::vector<std::string>& urls) {
   return run_in_parallel(urls.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    const std::string& url = urls[index];
-    if (url.ends_with(kUploadMarkerSuffix)) {
-      RS_RETURN_IF_ERROR(
-          abort_uploads(*client_, url.substr(0, url.size() - kUploadMarkerSuffix.size())));
-    }
-    return delete_file(url);
+    RS_RETURN_IF_ERROR(abort_marked_uploads(urls[index]));
+    return delete_file(urls[index]);
   });
 }
 

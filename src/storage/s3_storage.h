@@ -30,12 +30,14 @@ class S3Storage final : public ObjectStorage {
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
   Status delete_file(const std::string& url) override;
+  Status stop_publishers(const std::string& staging_url) override;
 
  private:
   Status visit_keys(const KeyQuery& query, bool is_hedged,
                     const std::function<bool(FileInfo)>& visit_key);
-  Status create_dependent_file(const std::string& url, std::string_view content,
-                               const std::string& required_url) override;
+  Status create_manifest(const std::string& url, const PublishRequest& request) override;
+  // Aborts the uploads that the staged file at `url` stands for, if it is an upload's marker.
+  Status abort_marked_uploads(const std::string& url);
   Status delete_staged_files(const std::vector<std::string>& urls) override;
   // Fills `buffer` with one request.
   Status get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer);
@@ -43,7 +45,8 @@ class S3Storage final : public ObjectStorage {
   std::unique_ptr<S3Client> client_;
   std::counting_semaphore<> large_read_slots_;
   Mutex mutex_;
-  std::set<std::string> probed_buckets_ ABSL_GUARDED_BY(mutex_);
+  // Each bucket, and whether it was probed for an output.
+  std::set<std::pair<std::string, bool>> probed_buckets_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::storage

@@ -27,12 +27,12 @@ S3Request make_abort_request(const std::string& url, const std::string& upload_i
 class Upload final : public BufferedPendingFile {
  public:
   Upload(S3Client& client, std::string url, std::optional<uint64_t> size_bytes,
-         std::span<std::byte> buffer, bool creates_marker)
+         std::span<std::byte> buffer, std::string marker_url)
       : client_(client),
         url_(std::move(url)),
         size_bytes_(size_bytes),
         buffer_(buffer),
-        creates_marker_(creates_marker) {}
+        marker_url_(std::move(marker_url)) {}
 
   // The marker stays if the abort fails, so that delete_staging repeats it.
   ~Upload() override {
@@ -41,7 +41,7 @@ class Upload final : public BufferedPendingFile {
       request.is_best_effort = true;
       if (!ignore_not_found(client_.send_request(request).status()).ok()) return;
     }
-    if (marker_url_.empty()) return;
+    if (!deletes_marker_) return;
     client_.send_request({.http = {.method = "DELETE"}, .url = marker_url_, .is_best_effort = true})
         .IgnoreError();
   }
@@ -63,7 +63,17 @@ class Upload final : public BufferedPendingFile {
     RS_RETURN_IF_ERROR(check_written_size(url_, written_bytes_, size_bytes_));
     size_bytes_ = written_bytes_;
     if (buffered_bytes_ > 0 || written_bytes_ == 0) RS_RETURN_IF_ERROR(send_part({}));
-    return upload_id_.empty() ? Status() : complete_upload();
+    return upload_id_.empty() ? Status() : complete_upload({.url = url_});
+  }
+
+  // Sends `content` as the only part.
+  Status send_if_absent(S3Request completion, std::string_view content) {
+    RS_RETURN_IF_ERROR(create_upload());
+    const FileSegment empty_segment;
+    StreamedBody body(std::as_bytes(std::span(content)), empty_segment, {});
+    RS_RETURN_IF_ERROR(send_body(body));
+    completion.http.headers.emplace("if-none-match", "*");
+    return complete_upload(std::move(completion));
   }
 
   std::string get_version() const override { return absl::StrReplaceAll(etag_, {{"\"", ""}}); }
@@ -87,6 +97,10 @@ class Upload final : public BufferedPendingFile {
     if (upload_id_.empty() && written_bytes_ != size_bytes_) RS_RETURN_IF_ERROR(create_upload());
     RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
     StreamedBody body(buffer_.first(buffered_bytes_), segment, buffer_.subspan(buffered_bytes_));
+    return send_body(body);
+  }
+
+  Status send_body(StreamedBody& body) {
     S3Request request = body.make_put_request(url_);
     if (!upload_id_.empty()) {
       request.query = {{"partNumber", std::to_string(parts_.size() + 1)}, {"uploadId", upload_id_}};
@@ -99,9 +113,8 @@ class Upload final : public BufferedPendingFile {
   }
 
   Status create_upload() {
-    const std::string marker_url = creates_marker_ ? url_ + std::string(kUploadMarkerSuffix) : "";
-    if (creates_marker_) {
-      RS_RETURN_IF_ERROR(client_.send_request(make_put_request(marker_url, "")).status());
+    if (!marker_url_.empty()) {
+      RS_RETURN_IF_ERROR(client_.send_request(make_put_request(marker_url_, "")).status());
     }
     const S3Request request{
         .http = {.method = "POST",
@@ -111,19 +124,20 @@ class Upload final : public BufferedPendingFile {
         .result_element = "InitiateMultipartUploadResult"};
     RS_ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
     // An attempt whose reply was lost may have created another upload, which needs the marker.
-    if (!response.was_retried) marker_url_ = marker_url;
+    deletes_marker_ = !marker_url_.empty() && !response.was_retried;
     upload_id_ = response.get_field("UploadId");
     if (!upload_id_.empty()) return {};
     return make_storage_error(StatusCode::kUnavailable, url_, "the reply has no UploadId");
   }
 
-  Status complete_upload() {
+  // `request` has the URL and any conditions.
+  Status complete_upload(S3Request request) {
     const std::string body = format_part_list();
-    const S3Request request{
-        .http = {.method = "POST", .headers = {{"content-type", "application/xml"}}, .body = body},
-        .url = url_,
-        .query = {{"uploadId", upload_id_}},
-        .result_element = "CompleteMultipartUploadResult"};
+    request.http.method = "POST";
+    request.http.headers.emplace("content-type", "application/xml");
+    request.http.body = body;
+    request.query = {{"uploadId", upload_id_}};
+    request.result_element = "CompleteMultipartUploadResult";
     const Result<S3Response> response = client_.send_request(request);
     Status status = response.status();
     if (response.ok()) etag_ = response->get_field("ETag");
@@ -160,14 +174,14 @@ class Upload final : public BufferedPendingFile {
   std::string url_;
   std::optional<uint64_t> size_bytes_;
   std::span<std::byte> buffer_;
-  bool creates_marker_;
+  std::string marker_url_;  // Empty if the upload needs no marker.
   uint64_t written_bytes_ = 0;
   size_t buffered_bytes_ = 0;
   std::vector<Part> parts_;
   std::string etag_;  // Of the object, once it is finished.
   std::string token_ = generate_random_id();
-  std::string upload_id_;   // Empty unless there is an upload to abort.
-  std::string marker_url_;  // Empty unless there is a marker to delete.
+  std::string upload_id_;  // Empty unless there is an upload to abort.
+  bool deletes_marker_ = false;
 };
 
 }  // namespace
@@ -181,7 +195,14 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
                               "size_bytes={} exceeds max_size_bytes={} for buffer_bytes={}",
                               *size_bytes, get_max_upload_size(buffer.size()), buffer.size());
   }
-  return std::make_unique<Upload>(client, url, size_bytes, buffer, creates_marker);
+  return std::make_unique<Upload>(client, url, size_bytes, buffer,
+                                  creates_marker ? url + std::string(kUploadMarkerSuffix) : "");
+}
+
+Status complete_conditional_upload(S3Client& client, S3Request conditions, std::string_view content,
+                                   std::string marker_url) {
+  Upload upload(client, conditions.url, content.size(), {}, std::move(marker_url));
+  return upload.send_if_absent(std::move(conditions), content);
 }
 
 Status abort_uploads(S3Client& client, const std::string& url) {

@@ -15,6 +15,13 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
                                                   std::optional<uint64_t> size_bytes,
                                                   std::span<std::byte> buffer, bool creates_marker);
 
+// Creates conditions.url with If-None-Match, by a multipart upload. Unlike a PUT, the request that
+// completes it has no effect after abort_uploads, however long it is delayed. That request has the
+// checks of `conditions`, which thus follow the creation of `marker_url` and of the upload. Returns
+// kFailedPrecondition if the object exists, and kNotFound if the upload was aborted.
+Status complete_conditional_upload(S3Client& client, S3Request conditions, std::string_view content,
+                                   std::string marker_url);
+
 // Aborts every unfinished multipart upload of `url`.
 Status abort_uploads(S3Client& client, const std::string& url);
 

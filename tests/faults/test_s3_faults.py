@@ -16,10 +16,10 @@ pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 LIST_INPUT = r"^GET .*prefix=input"
 READ_INPUT = r"^GET /[^/]+/input/"
-CREATE_UPLOAD = r"^POST .*\?uploads="
-UPLOAD_PART = r"^PUT .*\?partNumber="
-COMPLETE_UPLOAD = r"^POST .*\?uploadId="
-PUT_MANIFEST = r"^PUT .*/_manifest\.json"
+CREATE_UPLOAD = r"^POST .*/part-.*\?uploads="
+UPLOAD_PART = r"^PUT .*/part-.*\?partNumber="
+COMPLETE_UPLOAD = r"^POST .*/part-.*\?uploadId="
+PUT_MANIFEST = r"^POST .*/_manifest\.json\?uploadId="  # The request that creates the object.
 PUT_SEGMENT = r"^PUT .*\.segment"
 
 
@@ -169,10 +169,13 @@ def test_delayed_commit_whose_retry_is_refused_keeps_its_files(cluster, proxy, j
 
     proxy.add_rule(PUT_MANIFEST, itertools.chain(
         [delay_request], itertools.repeat(make_error_action(403, "AccessDenied"))))
+    abort_rule = proxy.add_rule(r"^DELETE .*/_manifest\.json\?uploadId=",
+                                itertools.repeat(make_error_action(403, "AccessDenied")))
     cluster.start(1)
     job_id = cluster.run_job(job, expected_status=3)["job_id"]
     cluster.run_client("cancel", job_id, expected_status=1)
     assert delayed_requests[0].fetch_reply().status == 200
+    proxy.rules.remove(abort_rule)
     assert cluster.run_job(job)["job_id"] == check_output(job)["job_id"] == job_id
 
 

@@ -31,19 +31,20 @@ def get_key(request):
 
 class LostReadQuorum:
     """MinIO with 5 to 7 of 16 drives offline: it lists but cannot read the objects that exist now,
-    and a conditional PUT replaces them."""
+    and a conditional write replaces them."""
 
     def __init__(self, proxy, storage, directory):
         self.storage = storage
         self.unreadable_keys = set(storage.list_files(directory))
         self.replaced_keys = []
         self.refused_keys = []
-        proxy.add_rule(r"^(GET|HEAD|PUT) /[^/]+/[^?]", itertools.repeat(self.answer_request))
+        proxy.add_rule(r"^((GET|HEAD|PUT) /[^/]+/[^?]|POST \S*\?uploadId=)",
+                       itertools.repeat(self.answer_request))
 
     def answer_request(self, request):
-        key = get_key(request)
+        key = get_key(request).partition("?uploadId=")[0]
         if key in self.unreadable_keys:
-            if request.command != "PUT":
+            if request.command not in ("PUT", "POST"):
                 self.refused_keys.append(key)
                 return make_error_action(503, "SlowDownRead")(request)
             self.storage.delete_file(key)

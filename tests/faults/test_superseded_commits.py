@@ -161,19 +161,6 @@ def test_successor_deletes_no_file_of_a_late_output_whose_manifest_was_moved(clu
     check_output(late, is_cleaned_up=False)
 
 
-@pytest.mark.parametrize("storage", ["s3"], indirect=True)
-def test_decision_that_an_old_leader_can_publish_is_not_withdrawn(cluster, storage):
-    late = create_late_job(cluster)
-    leader, job_id = pause_leader_in_publication(cluster, late, "publish.metadata")
-    storage.delete_directory("night")
-    cluster.start_coordinator()
-    assert "since the commit decision" in cluster.wait_for_job(job_id)["input_warning"]
-    cluster.run_client("cancel", job_id, expected_status=1)
-    leader.resume()
-    assert leader.terminate() == 0  # It first finishes its storage operations.
-    check_output(late, is_cleaned_up=False)
-
-
 @pytest.mark.all_storages
 def test_decided_late_job_fails_if_its_files_were_deleted_with_its_night(cluster, storage):
     late = create_late_job(cluster)

@@ -96,7 +96,10 @@ class S3Storage:
     def list_temporary_entries(self, output):
         """Returns the keys of unfinished multipart uploads below `output`."""
         uploads = self.client.list_multipart_uploads(Bucket=self.bucket).get("Uploads", [])
-        return [upload["Key"] for upload in uploads if upload["Key"].startswith(f"{output}/")]
+        keys = [upload["Key"] for upload in uploads if upload["Key"].startswith(f"{output}/")]
+        # Without an exact key, MinIO also lists the uploads of other tests' buckets.
+        return [key for key in keys if "Uploads" in self.client.list_multipart_uploads(
+            Bucket=self.bucket, Prefix=key)]
 
 
 class MinioServer(contextlib.ExitStack):

@@ -46,20 +46,10 @@ Status find_exclusion_change(const OutputResult& check) {
 }
 
 // Whether the job's logged decision is published in spite of `change`, the error of its exclusions.
-// A store cannot stop an earlier publisher, and shows no trace of a manifest that was moved.
+// A withdrawal discards the job's work, which an unreadable manifest does not justify.
 bool is_decision_final(const proto::JobRecord& job, const Status& change) {
-  if (!job.commit_decided()) return false;
-  if (!proto::is_published_in_place(job)) {
-    // A withdrawal discards the job's work, which an unreadable manifest does not justify.
-    return !absl::IsInvalidArgument(change) && !absl::IsFailedPrecondition(change) &&
-           !absl::IsAlreadyExists(change);
-  }
-  // After a revocation, no publisher can complete the decision.
-  const std::set<uint64_t> hashes(job.committed_url_hashes().begin(),
-                                  job.committed_url_hashes().end());
-  return hashes.empty() || std::ranges::all_of(job.accepted_files(), [&](const auto& entry) {
-           return hashes.contains(proto::hash_committed_url(entry.second.url()));
-         });
+  return job.commit_decided() && !absl::IsInvalidArgument(change) &&
+         !absl::IsFailedPrecondition(change) && !absl::IsAlreadyExists(change);
 }
 
 void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {
@@ -224,11 +214,15 @@ void OutputCommit::handle_check(const OutputResult& check) {
                     "if its files were sorted again or withdrawn, or else repeat its command",
                     get_message(change)),
         get_attached_path(change));
-    // No repetition could publish this decision, and the job could never be cancelled. On POSIX,
-    // the deletion of the staging directory stops an earlier publisher, and no output depends on
-    // it.
-    needs_release_ = job_.job.commit_decided() && !proto::is_published_in_place(job_.job);
-    if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
+    // No repetition could publish this decision, and the job could never be cancelled. The cleanup
+    // stops an earlier publisher. On a store it keeps the files, whose manifest may have been
+    // moved.
+    needs_release_ = job_.job.commit_decided();
+    if (needs_release_) withdraw_commit(/*clears_committed_urls=*/false);
+    if (needs_release_ && proto::is_published_in_place(job_.job)) {
+      *job_.error->mutable_message() += fmt::format(
+          "; also delete staging={}, unless its manifest was moved", job_.job.staging_url());
+    }
     return;
   }
   // The seal has confirmed the input, so this listing only informs the user.

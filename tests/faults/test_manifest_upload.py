@@ -1,0 +1,120 @@
+"""On S3, the request that creates a manifest can be stopped, even once it has been sent."""
+
+import itertools
+import urllib.parse
+
+import pytest
+
+from support.checker import check_output, is_published
+from support.commits import create_late_job, pause_leader_in_publication
+from support.process import wait_until
+from support.records import create_job, make_records
+from support.s3_proxy import Reply, insert_s3_proxy
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+CREATE_MANIFEST = r"^(PUT|POST) \S*/_manifest\.json(?s:.*)\nif-none-match: "
+
+
+@pytest.fixture
+def proxy(cluster, minio_server):
+    return insert_s3_proxy(cluster, minio_server)
+
+
+def submit_with_delayed_manifest(cluster, proxy, job):
+    """Returns the job's id, and the unanswered request, which fetch_reply delivers to the store."""
+    delayed_requests = []
+
+    def delay_request(request):
+        delayed_requests.append(request)
+        request.rfile.read()
+
+    proxy.add_rule(CREATE_MANIFEST, [delay_request])
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator()
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    wait_until(lambda: delayed_requests, "the coordinator sends the manifest")
+    leader.kill()
+    return job_id, delayed_requests[0]
+
+
+def test_delayed_request_writes_no_manifest_into_a_deleted_output(cluster, storage, proxy):
+    job = create_job(storage, make_records(1000))
+    job_id, request = submit_with_delayed_manifest(cluster, proxy, job)
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id)
+    check_output(job)
+    storage.delete_directory("output")
+    request.fetch_reply()
+    assert storage.list_files("output") == []
+
+
+@pytest.mark.parametrize("point", ["publish.start", "publish.manifest"])
+def test_paused_leader_does_not_publish_a_superseded_job(cluster, storage, point):
+    late = create_late_job(cluster)
+    leader, job_id = pause_leader_in_publication(cluster, late, point)
+    storage.delete_directory("night")
+    cluster.start_coordinator()
+    error = cluster.wait_for_job(job_id, expected_status=None)["error"]
+    cluster.wait_for_status(job_id, lambda status: status["cleaned_up"])
+    leader.resume()
+    assert leader.terminate() == 0  # It first finishes its storage operations.
+    assert not is_published(late)
+    assert error["code"] == "input_changed" and f"_data/{job_id}" in error["message"]
+    assert storage.list_temporary_entries(late.output) == []
+
+
+def test_delayed_request_does_not_publish_a_cancelled_job(cluster, storage, proxy):
+    late = create_late_job(cluster)
+    job_id, request = submit_with_delayed_manifest(cluster, proxy, late)
+    storage.delete_directory("night")
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id, expected_status=None)
+    status = cluster.run_client("cancel", job_id, expected_status=None)
+    request.fetch_reply()
+    assert not is_published(late)
+    assert status["state"] == "cancelled"
+
+
+def test_superseded_job_succeeds_if_its_manifest_precedes_the_abort(cluster, storage, proxy):
+    def publish_before_abort(abort_request):
+        assert request.fetch_reply().status == 200
+        abort_request.forward_request()
+
+    late = create_late_job(cluster)
+    job_id, request = submit_with_delayed_manifest(cluster, proxy, late)
+    rule = proxy.add_rule(r"^DELETE \S*/_manifest\.json\?uploadId=", [publish_before_abort])
+    storage.delete_directory("night")
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id, expected_status=None)
+    cluster.wait_for_status(job_id, lambda status: status["cleaned_up"])
+    assert cluster.get_status(job_id)["state"] == "succeeded"
+    assert rule.match_count == 1
+    check_output(late)
+
+
+def test_aborted_upload_of_the_manifest_is_repeated(cluster, storage, proxy):
+    """The cleanup of an earlier job for the same output may abort it."""
+    def abort_before_completion(request):
+        storage.client.abort_multipart_upload(
+            Bucket=storage.bucket, Key="output/_manifest.json",
+            UploadId=urllib.parse.unquote(request.path.partition("?uploadId=")[2]))
+        request.forward_request()
+
+    rule = proxy.add_rule(CREATE_MANIFEST, [abort_before_completion])
+    job = create_job(storage, make_records(1000))
+    cluster.start(1)
+    cluster.run_job(job)
+    assert rule.match_count == 1
+    check_output(job)
+
+
+def test_store_that_ignores_the_condition_of_an_upload_is_refused(cluster, storage, proxy):
+    result = Reply(200, b"<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
+    proxy.add_rule(r"^POST (?s:.*)\nif-none-match: ",
+                   itertools.repeat(lambda request: request.send_reply(result)))
+    cluster.start(1)
+    status = cluster.run_job(create_job(storage, make_records(1000)), expected_status=1)
+    assert "If-None-Match on CompleteMultipartUpload" in status["error"]["message"]
+    assert status["maps"]["attempts"] == 0
