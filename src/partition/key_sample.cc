@@ -24,6 +24,8 @@ constexpr std::array kRangeSizeRatios = {1.025, 1.05};
 
 // Keeps the result of a task in one small message.
 constexpr uint64_t kMaxKeyBytesPerTask = 2 * kMiB;
+// A worker keeps several copies of each extent's URL outside its arena.
+constexpr uint64_t kMaxUrlBytesPerTask = kMiB;
 // More extents follow ordered input more closely, but on S3 each costs as much as megabytes.
 constexpr int kExtentsPerSplit = 32;
 constexpr int kMaxS3ExtentsPerSplit = 4;
@@ -96,9 +98,15 @@ KeySample::KeySample(const proto::JobRecord& job, const sort::RecordLayout& layo
   const uint64_t max_count_per_task = std::min(plan.slot_bytes() / 2 / layout.get_record_size(),
                                                kMaxKeyBytesPerTask / layout.get_key_size());
   const uint64_t split_count = job.splits_size();
+  uint64_t url_bytes = 0;
+  for (const proto::InputFile& file : inputs_.get_files()) url_bytes += file.url().size();
+  const uint64_t file_count = std::max<uint64_t>(inputs_.get_count(), 1);
+  const uint64_t extent_count = std::min(sample_count, file_count + kExtentsPerSplit * split_count);
   task_count_ = std::min<uint64_t>(
       split_count,
-      std::max<uint64_t>(divide_rounding_up(2 * sample_count, max_count_per_task), min_task_count));
+      std::max<uint64_t>({divide_rounding_up(2 * sample_count, max_count_per_task),
+                          extent_count * (url_bytes / file_count) / kMaxUrlBytesPerTask,
+                          min_task_count}));
   sampled_fraction_ = static_cast<double>(sample_count) / record_count;
   max_count_per_split_ =
       std::max<uint64_t>(max_count_per_task / divide_rounding_up(split_count, task_count_), 1);

@@ -14,6 +14,8 @@ namespace {
 
 // A running map keeps about 1.5 KiB for each of its files outside the arena.
 constexpr uint32_t kMaxFilesPerSplit = 512;
+// It also keeps several copies of their URLs there.
+constexpr uint64_t kMaxUrlBytesPerSplit = 256 * kKiB;
 
 // Calls `visit` with the index of each file that is in no split.
 void visit_unplanned_files(const proto::JobRecord& job,
@@ -45,6 +47,7 @@ class SplitPlanner {
                   record_count, is_compressed ? uint64_t{file.frame_count()} : UINT64_MAX});
     if (part_count > 1) return add_parts(index, run_record_count, record_count, part_count);
     if (!can_extend_group(index, size_bytes, run_record_count)) {
+      group_url_bytes_ = 0;
       proto::Split& split = splits_.emplace_back();
       split.set_first_file_index(index);
       split.set_run_record_count(run_record_count);
@@ -54,6 +57,7 @@ class SplitPlanner {
     group.set_file_count(index + 1 - group.first_file_index());
     group.set_run_record_count(std::min(group.run_record_count(), run_record_count));
     group_bytes_ += size_bytes;
+    group_url_bytes_ += file.url().size();
   }
 
   // Call at a file that has a split already.
@@ -77,6 +81,7 @@ class SplitPlanner {
     if (group_bytes_ == 0) return false;
     const proto::Split& group = splits_.back();
     return index - group.first_file_index() < kMaxFilesPerSplit &&
+           group_url_bytes_ < kMaxUrlBytesPerSplit &&
            group_bytes_ + size_bytes / 2 <= sizes_.target_bytes &&
            group_bytes_ + size_bytes <=
                std::min(group.run_record_count(), run_record_count) * record_size_;
@@ -106,6 +111,7 @@ class SplitPlanner {
   const uint32_t record_size_;
   std::vector<proto::Split> splits_;
   uint64_t group_bytes_ = 0;  // Of the last split, if more files may join it.
+  uint64_t group_url_bytes_ = 0;
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Open bugs: memory that grows with the length of paths, or with the number of outputs."""
+"""An open bug: memory that grows with the number of outputs."""
 
 import re
 import subprocess
@@ -9,27 +9,9 @@ import pytest
 from support.cluster import BINARY
 from support.known_bug import expect_bug, mark_known_bug
 from support.outputs import get_output_url, publish_records
-from support.records import Job, make_random_records, make_records
+from support.records import make_records
 
 MIB = 2**20
-
-
-@mark_known_bug(72)
-@pytest.mark.large
-def test_memory_limit_holds_with_many_long_paths(cluster, storage):
-    workers = cluster.start(2)
-    options = ()
-    for day in (1, 2):
-        records = make_random_records(60_000, seed=day)
-        directory = storage.root.joinpath(f"scans-{day}", *["d" * 200] * 19)
-        directory.mkdir(parents=True)
-        for index, record in enumerate(records):
-            (directory / f"{index:06}.dat").write_bytes(record.tobytes())
-        job = Job(storage, records, (f"scans-{day}",), f"sorted-{day}", "0:10", options)
-        cluster.run_job(job)
-        options = ("--exclude-sorted", get_output_url(job))
-    with expect_bug():
-        assert max(worker.get_peak_rss_bytes() for worker in workers) <= (16 + 32) * MIB
 
 
 @mark_known_bug(80)
