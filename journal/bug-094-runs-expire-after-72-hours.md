@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A clock step of days deletes the work that a stopped job keeps, so its maps rerun. Correct the clock before starting coordinators and workers.
+Known issue: A coordinator that starts with a clock that is days ahead lets stopped jobs expire, so their maps rerun. Correct the clock before starting it.
 
 Found by the model testers "coordinator" (find 9), "operator" (find 18), "datapath" (find 11) and "design", on 2b3457f.
 
@@ -20,14 +20,16 @@ With `--retain-failed 168h`, a job that was continued after four days repeated e
 
 The model tester "scratch3" found that with b16156e a worker applied its own retention to the subdirectories of another cluster (find 7). Each subdirectory now records its retention, and a worker stays with its cluster's (bug 136).
 
-Not attempted: clock steps. Both retentions must outlast restarts, so they use the wall clock.
+A running worker measures ages with a monotonic clock, and `Welcome` names the sets of all unreleased jobs, whose age then starts again. A worker's clock thus deletes no run of a job that its coordinator knows, unless that run is in another worker's unlocked subdirectory.
+
+A running coordinator is monotonic too. One that starts cannot tell a wrong clock from days of downtime: both give it the same log and the same time. Counting only its uptime was rejected, since the coordinator of `sort` has almost none, and records would outlive `--retain-failed`.
 
 ## Cost
 
-A new field in the protocol. A worker that finds no coordinator keeps old runs for up to 72 hours after its start.
+Two new fields in the protocol. A worker that finds no coordinator keeps old runs for up to 72 hours after its start.
 
 ## Tests
 
-`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. A worker's clock step is an expected failure in `tests/known_bugs/test_known_capacity.py`, emulated by older modification times.
+`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. It now uses runs of a job that the coordinator lacks, since the others no longer expire on the worker. `test_runs_of_a_prepared_job_survive_a_forward_step_of_the_clock_of_their_worker` found the runs deleted with the first fix. The coordinator's case has no expected failure: the program is static, so a test cannot set its clock.
 
 `test_cluster_with_a_shorter_retention_keeps_the_runs_of_another` in `tests/faults/test_shared_scratch.py` found the runs deleted with b16156e. `KeepsFilesOfAnAbsentWorkerForItsOwnRetention` covers the hourly scan.

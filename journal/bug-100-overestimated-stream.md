@@ -34,4 +34,4 @@ In `tests/integration/test_size_estimates.py`:
 - `test_stream_that_starts_with_20_mb_of_blank_records_is_planned` failed with `plan_impossible` without the second plan. `test_several_streams_that_start_with_blank_records_are_planned` covers files without further samples.
 - `test_blank_records_after_the_first_sample_do_not_raise_the_estimate` had an estimate of 33 GB for 22 MB in 6f75ccf.
 
-The scripts of "public" and "core3" pass.
+The scripts of "public" and "core3" pass, also that for concurrent submissions (find 6).

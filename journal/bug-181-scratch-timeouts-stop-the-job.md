@@ -1,8 +1,6 @@
 # Bug 181: scratch reads that time out stop the job
 
-State: partly fixed
-
-Known issue: If the scratch of all workers times out during the maps, or for over 30 s later, as a shared network disk can, the job fails with `scratch_failed` and loses its runs. Use local disks for scratch, and repeat the command.
+State: fixed
 
 Found by the model tester "core2" (find 12), before the release and on 2b3457f.
 
@@ -16,19 +14,27 @@ Both errors count as transient, like a shortage of descriptors. `RunStore::open_
 
 ## Fix
 
-A run that cannot be opened for a transient error is lost once that has lasted 30 s.
+A worker deletes no run for a transient error. It closes the run, answers that it is busy, and reports the error each second. `ReadTimeoutMonitor` (`src/scheduler/jobs/read_timeout_monitor.h`) treats those reports as a stall: the runs count as lost after 30 s, or after 5 minutes if most workers are affected. A probe that times out counts as late, so idle workers are evidence too.
 
-The first fix lost it at once, except for `EMFILE`, `ENFILE` and `ENOMEM`. The model tester "waits2" found that a timeout of under 1 s on all disks then used up the 16 losses of a run and failed the job, and that those three errors still blocked it without limit. Both of its scripts pass.
+A map that meets `ETIMEDOUT`, `ESTALE` or `EINTR` on scratch moves like any failed one. Only where it would fail the job, and no smaller worker can take over, the job waits for 5 minutes (`MapStage::try_await_scratch`).
 
-The model tester "input3" then found that a longer timeout on all disks still failed the job, because the reruns could not write. Counting `ETIMEDOUT` and `ESTALE` of a map's scratch as unavailable storage repaired that, but was undone: the model tester "review2" showed that one worker with stale scratch then kept a rerun, or a new plan, from the healthy ones (finds 1 and 2). `EINTR` on scratch fails a job too (its find 5).
+Earlier attempts:
+
+- Losing a run at once. The model tester "waits2" found that a timeout of under 1 s on all disks used up the 16 losses of a run.
+- A timeout of 30 s in the worker, for opening a run. The model tester "core3" found that open runs were still deleted at once (find 2), and "review2" that 45 s on all disks reran every map, where 1.2 reruns none (find 4). A worker cannot tell whether the others are affected.
+- Counting a map's timeouts as unavailable storage. "review2" showed that one worker with stale scratch then kept a rerun, or a new plan, from the healthy ones (finds 1 and 2), and that `EINTR` was missed (find 5).
 
 ## Cost
 
-Reducers wait 30 s for such a disk. A shortage of descriptors of 30 s reruns maps. So does a timeout of over 30 s on all disks, after which 1.2 reused the runs: a worker cannot tell whether the others are affected.
+Two new fields in the protocol. Reducers and rebalancing wait 30 s for one such disk. Scratch that is stale for good on all workers fails a job after 5 minutes in the maps, or 10 later, instead of at once. A run that counts as lost stays on its disk until it is replaced or its job ends.
 
 ## Tests
 
-`test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed`: before the fix, the job was still running after 60 s. The original script passes.
+In `tests/faults/test_scratch_timeouts.py`:
 
-`test_brief_timeouts_lose_no_run` had `run_lost` events with the first fix.
-`test_job_waits_while_writes_to_its_only_scratch_time_out` is an expected failure.
+- `test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed` was still running after 60 s on 2b3457f.
+- `test_brief_timeouts_lose_no_run` failed with the first attempt.
+- `test_brief_timeouts_of_open_runs_lose_none` and `test_job_waits_while_writes_to_its_only_scratch_time_out` failed with the second.
+- Two more tests keep the cases that the third broke.
+
+`ScratchTimeoutTest` in `src/scheduler/capacity_test.cc` covers the long timeouts. The scripts of "core3" and "review2" pass.

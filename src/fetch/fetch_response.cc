@@ -163,6 +163,7 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
   Result<OpenSlice> slice = locate_slice();
   if (slice.ok() || (reader == nullptr && absl::IsUnavailable(slice.status()))) return slice;
   runs_.report_lost_run(request_.seal_hash(), run_id, reader.get(), slice.status());
+  if (absl::IsUnavailable(slice.status())) return slice;
   return make_error(StatusCode::kNotFound, "run_id={} is lost", run_id);
 }
 

@@ -22,9 +22,9 @@ class RunSource {
   virtual Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t seal_hash,
                                                                        uint32_t run_id) = 0;
 
-  // Reports that a requested run is absent, truncated or corrupt. `reader` is the copy that
-  // failed, or null if get_run_reader did: a copy that has replaced it since must be kept. May be
-  // called many times for one loss.
+  // Reports that a requested run is absent, corrupt or, if `reason` is kUnavailable, unreadable for
+  // now. `reader` is the copy that failed, or null if get_run_reader did: a copy that has replaced
+  // it since must be kept. May be called many times for one loss.
   virtual void report_lost_run(uint64_t seal_hash, uint32_t run_id, const run::RunReader* reader,
                                const Status& reason) = 0;
 };

@@ -259,6 +259,80 @@ TEST(ShortageTest, EachShortageOnAnUnchangedClusterGetsItsTimeout) {
   }
 }
 
+void set_scratch_timeouts(ScenarioWorker& worker, bool has_timeouts) {
+  worker.has_scratch_timeouts = has_timeouts;
+  worker.map_failure = has_timeouts ? std::optional(Failure::SCRATCH_FAILED) : std::nullopt;
+}
+
+TEST(ScratchTimeoutTest, RunsOfOneHolderMoveAfterThirtySeconds) {
+  Scenario scenario(2);
+  set_scratch_timeouts(scenario.workers[0], true);
+  scenario.run_for(29s);
+  EXPECT_EQ(scenario.count_events("run_lost"), 0);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.get_worker_status(1).run_count(), 4);
+}
+
+TEST(ScratchTimeoutTest, TimeoutsOnAllWorkersLoseNoRun) {
+  for (const size_t worker_count : {1, 2, 5}) {
+    Scenario scenario(worker_count);
+    for (ScenarioWorker& worker : scenario.workers) set_scratch_timeouts(worker, true);
+    scenario.run_for(4min);
+    for (ScenarioWorker& worker : scenario.workers) {
+      set_scratch_timeouts(worker, false);
+      scenario.run_for(3s);
+    }
+    EXPECT_EQ(scenario.count_events("run_lost"), 0) << worker_count;
+  }
+}
+
+TEST(ScratchTimeoutTest, LateProbesOfTheOthersShowACommonCause) {
+  Scenario scenario(3);
+  set_scratch_timeouts(scenario.workers[0], true);
+  for (ScenarioWorker& worker : scenario.workers) worker.heartbeat.set_is_scratch_probe_late(true);
+  scenario.run_for(4min);
+  EXPECT_EQ(scenario.count_events("run_lost"), 0);
+}
+
+TEST(ScratchTimeoutTest, PermanentTimeoutsFailTheJob) {
+  Scenario scenario(2);
+  for (ScenarioWorker& worker : scenario.workers) set_scratch_timeouts(worker, true);
+  scenario.run_for(9min);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("scratch that times out"));
+  scenario.run_for(90s);
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_failed");
+}
+
+TEST(ScratchTimeoutTest, FailedDiskFailsNoJobWhileAnotherOnlyTimesOut) {
+  Scenario scenario(2);
+  set_scratch_timeouts(scenario.workers[0], true);
+  scenario.workers[1].map_failure = Failure::SCRATCH_FAILED;
+  scenario.lose_run(2);
+  scenario.run_for(20s);
+  set_scratch_timeouts(scenario.workers[0], false);
+  scenario.run_for(40s);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+  EXPECT_EQ(scenario.get_worker_status(0).run_count(), 3);
+}
+
+TEST(ShortageTest, JobWithRangesIsPlannedForSmallWorkersAfterFifteenMinutes) {
+  for (const Failure::Cause cause : {Failure::SCRATCH_FAILED, Failure::SCRATCH_FULL}) {
+    Scenario scenario(2);
+    restart_with_arena(scenario, 1, kMiB / 2);
+    ASSERT_GT(scenario.get_status().reduces().completed(), 0);
+    scenario.workers[0].map_failure = cause;
+    scenario.workers[0].heartbeat.set_scratch_free_bytes(0);
+    scenario.lose_run(0);
+    scenario.run_for(899s);
+    EXPECT_EQ(scenario.count_events("plan_discarded"), 0);
+    EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("at least memory="));
+    for (int count = 0; count < 1500 && scenario.count_events("plan_discarded") == 0; ++count) {
+      scenario.run_for(kPolicy.tick_interval);
+    }
+    EXPECT_EQ(scenario.count_events("plan_discarded"), 1);
+  }
+}
+
 TEST(ShortageTest, DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan) {
   Scenario scenario(2);
   restart_with_arena(scenario, 1, kMiB / 2);

@@ -33,6 +33,8 @@ struct ScenarioWorker {
   std::set<size_t> unreachable_holders;
   Duration map_duration = std::chrono::seconds(1);
   Duration reduce_duration = std::chrono::seconds(2);
+  // It reports its runs as unreadable each second, and a `map_failure` is a timeout.
+  bool has_scratch_timeouts = false;
   std::optional<proto::TaskFailure::Cause> map_failure;
   std::optional<proto::TaskFailure::Cause> reduce_failure;
 
@@ -223,6 +225,8 @@ class Scenario {
     worker.tasks.erase(attempt_id);
     if (failure) {
       result.mutable_failure()->set_cause(*failure);
+      result.mutable_failure()->set_is_timeout(worker.has_scratch_timeouts &&
+                                               *failure == proto::TaskFailure::SCRATCH_FAILED);
       result.mutable_failure()->set_required_arena_bytes(worker.hello.arena_bytes() + 1);
       result.mutable_failure()->set_message(proto::TaskFailure::Cause_Name(*failure));
     } else if (result.attempt().kind() == proto::MAP_TASK) {
@@ -262,6 +266,14 @@ class Scenario {
       worker.last_heartbeat_time = time_;
       *message.mutable_heartbeat() = heartbeat;
       send_message(worker, message);
+    }
+    if (worker.has_scratch_timeouts && (time_ % std::chrono::seconds(1)).count() == 0) {
+      proto::WorkerMessage report;
+      report.mutable_runs_lost()->set_run_set_id(kRunSetId);
+      report.mutable_runs_lost()->set_is_transient(true);
+      for (const proto::Split& split : job_.splits())
+        report.mutable_runs_lost()->add_run_names(split.id());
+      send_message(worker, report);
     }
     if (has_reduce && !worker.unreachable_holders.empty() &&
         (time_ % proto::kFetchTimeouts.report_interval).count() == 0) {

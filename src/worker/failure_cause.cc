@@ -2,6 +2,8 @@
 
 #include <absl/strings/cord.h>
 
+#include <cerrno>
+
 #include "input/input_errors.h"
 
 namespace rangesort::worker {
@@ -32,6 +34,11 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
 
 }  // namespace
 
+bool is_timeout_error(const Status& error) {
+  return has_error_number(error, ETIMEDOUT) || has_error_number(error, ESTALE) ||
+         has_error_number(error, EINTR);
+}
+
 Status attach_failure(Status status, const Failure& failure) {
   if (!status.ok() && !status.GetPayload(kPayloadName)) {
     status.SetPayload(kPayloadName, absl::Cord(failure.SerializeAsString()));
@@ -43,6 +50,7 @@ Status attach_failure_cause(Status status, ErrorSource source) {
   if (status.ok()) return status;
   Failure failure;
   failure.set_cause(select_cause(status, source));
+  failure.set_is_timeout(failure.cause() == Failure::SCRATCH_FAILED && is_timeout_error(status));
   return attach_failure(std::move(status), failure);
 }
 

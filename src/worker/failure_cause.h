@@ -16,6 +16,9 @@ enum class ErrorSource {
   kStoredRun,  // A run in the RunStore.
 };
 
+// Returns whether `error` is one that a network or FUSE file system gives during an outage.
+bool is_timeout_error(const Status& error);
+
 // Each returns its first argument, with a cause attached if it is an error that has none. The
 // message and the path of `failure` are those of `status`.
 Status attach_failure(Status status, const proto::TaskFailure& failure);

@@ -146,8 +146,15 @@ class SplitMapper {
     Status status = attach_failure_cause(reader_.open_extents(), ErrorSource::kInput);
     while (status.ok() && !reader_.has_ended()) status = map_next_run();
     while (!background_runs_.empty()) status.Update(finish_background_run());
-    RS_RETURN_IF_ERROR(status);
+    const bool is_full = !status.ok() && make_task_failure(status).cause() == Failure::SCRATCH_FULL;
+    if (is_full && task_.checks_input_if_full()) {
+      lacks_scratch_ = true;
+      while (!reader_.has_ended()) RS_RETURN_IF_ERROR(map_next_run());
+    } else {
+      RS_RETURN_IF_ERROR(status);
+    }
     if (has_bad_file()) return attach_failure(first_file_error_, file_failure_);
+    RS_RETURN_IF_ERROR(status);
     *state_.result.mutable_split() = describe_split();
     return {};
   }
@@ -159,7 +166,7 @@ class SplitMapper {
   };
 
   bool has_bad_file() const { return !first_file_error_.ok(); }
-  bool is_sorting() const { return !task_.writes_no_runs() && !has_bad_file(); }
+  bool is_sorting() const { return !task_.writes_no_runs() && !has_bad_file() && !lacks_scratch_; }
 
   // The time of background runs overlaps the task's own, and is not reported.
   void set_sorter_activity(Activity activity) {
@@ -320,6 +327,7 @@ class SplitMapper {
   RunSorter* sorter_ = nullptr;  // Of the run that is being read.
   Status first_file_error_;      // The first that has the cause of `file_failure_`.
   Failure file_failure_;
+  bool lacks_scratch_ = false;                 // The rest of the split is only checked.
   std::deque<BackgroundRun> background_runs_;  // In input order.
 };
 

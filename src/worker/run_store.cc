@@ -15,11 +15,8 @@
 namespace rangesort::worker {
 namespace {
 
-using Clock = std::chrono::system_clock;
-
-// Reducers wait this long for a run that cannot be opened for a transient error, such as EMFILE or
-// ETIMEDOUT. It is then lost.
-constexpr std::chrono::seconds kOpenTimeout(30);
+// Each waiting reducer meets the same transient error.
+constexpr std::chrono::seconds kReportInterval(1);
 
 run::RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_name) {
   return {run::RunIndexCache::Kind::kPackedKeyIndex, run_set_id, run_name, 0};
@@ -46,7 +43,7 @@ RunStore::RunStore(ScratchSpace& scratch, Options options)
     : options_(std::move(options)), index_cache_(options_.index_cache_bytes) {
   for (ScratchSpace::RecoveredRun& run : scratch.recover_files()) {
     StoredSet& set = sets_[run.run_set_id];
-    set.last_use_time = std::max(set.last_use_time, run.modification_time);
+    set.last_use_time = std::clamp(run.modification_time, set.last_use_time, start_time_);
     set.files.try_emplace(run.run_name, std::move(run.file));
   }
 }
@@ -95,9 +92,9 @@ void RunStore::activate_set(ActiveSet set) {
   const MutexLock lock(&mutex_);
   if (set.plan != active_.plan || set.ranks != active_.ranks) {
     closed_readers.swap(open_readers_);
-    open_failure_times_.clear();
+    next_report_times_.clear();
   }
-  sets_[set.run_set_id].last_use_time = Clock::now();
+  sets_[set.run_set_id].last_use_time = get_time();
   active_ = std::move(set);
 }
 
@@ -143,7 +140,7 @@ Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, Sc
     return make_error(StatusCode::kCancelled, "run_set_id={:016x} is no longer active", run_set_id);
   }
   StoredSet& set = sets_.at(run_set_id);
-  set.last_use_time = Clock::now();
+  set.last_use_time = get_time();
   extract_run(run_set_id, summary.name, replaced);
   set.files.emplace(summary.name, std::move(file));
   return absl::OkStatus();
@@ -176,6 +173,11 @@ RunStore::RemovedRuns RunStore::remove_set(uint64_t run_set_id) {
   return removed;
 }
 
+void RunStore::renew_set(uint64_t run_set_id) {
+  const MutexLock lock(&mutex_);
+  if (sets_.contains(run_set_id)) sets_.at(run_set_id).last_use_time = get_time();
+}
+
 void RunStore::delete_unused_runs(ScratchSpace::TimePoint cutoff) {
   RemovedRuns expired;
   const MutexLock lock(&mutex_);
@@ -202,7 +204,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
       return make_error(StatusCode::kNotFound, "run_id={} with run_name={:016x} is not in scratch",
                         run_id, name);
     }
-    sets_.at(set.run_set_id).last_use_time = Clock::now();
+    sets_.at(set.run_set_id).last_use_time = get_time();
     if (const auto entry = open_readers_.find(name); entry != open_readers_.end()) {
       reader = entry->second;
     } else {
@@ -232,23 +234,16 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet
   if (reader.ok()) {
     disable_read_ahead((*reader)->get_file_descriptor());
     const MutexLock lock(&mutex_);
-    open_failure_times_.erase(path);
     const ScratchFile* file = find_file(set.run_set_id, identity.name);
     is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && file != nullptr &&
                    file->get_path() == path && open_readers_.size() < options_.max_open_run_count &&
                    open_readers_.emplace(identity.name, *reader).second;
-  } else if (!absl::IsUnavailable(reader.status()) || record_open_failure(path)) {
+  } else {
     discard_copy(set.run_set_id, identity.name, path, reader.status());
   }
   // The request that needs a corrupt page reports it.
   if (is_kept_open) (*reader)->load_cut_index().IgnoreError();
   return reader;
-}
-
-bool RunStore::record_open_failure(const std::string& path) {
-  const auto now = std::chrono::steady_clock::now();
-  const MutexLock lock(&mutex_);
-  return now - open_failure_times_.try_emplace(path, now).first->second >= kOpenTimeout;
 }
 
 // Under other ranks, the next request for the run finds the same fault.
@@ -267,11 +262,20 @@ void RunStore::report_lost_run(uint64_t seal_hash, uint32_t run_id, const run::R
 void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
                             const Status& reason) {
   RemovedRuns lost;
+  ReadersByName::node_type closed_reader;
   {
     const MutexLock lock(&mutex_);
     const ScratchFile* file = find_file(run_set_id, run_name);
     if (file != nullptr && file->get_path() != path) return;
-    extract_run(run_set_id, run_name, lost);
+    if (absl::IsUnavailable(reason)) {
+      if (file == nullptr || !is_active(run_set_id)) return;
+      closed_reader = open_readers_.extract(run_name);  // A stale descriptor stays so.
+      const auto now = std::chrono::steady_clock::now();
+      if (now < next_report_times_[run_name]) return;
+      next_report_times_[run_name] = now + kReportInterval;
+    } else {
+      extract_run(run_set_id, run_name, lost);
+    }
     options_.on_run_lost(run_set_id, run_name, reason);
   }
   if (!lost.empty()) log_warning("run_lost run_name={:016x}: {}", run_name, get_message(reason));

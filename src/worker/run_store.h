@@ -33,7 +33,8 @@ class RunStore final : public fetch::RunSource {
     size_t index_cache_bytes = 0;
     // Further runs are opened for each use. Access is cyclic, so eviction would gain no hit.
     size_t max_open_run_count = 0;
-    // Called for each loss, before a replacement of the run can be added. Must not block.
+    // Called for each loss, before a replacement of the run can be added. Must not block. If
+    // `reason` is kUnavailable, the run is kept, and is reported again each second that it fails.
     std::function<void(uint64_t run_set_id, uint64_t run_name, const Status& reason)> on_run_lost;
     run::ReadCache::Limits read_cache_limits = {[] { return kHugePageBytes; }};
   };
@@ -82,7 +83,16 @@ class RunStore final : public fetch::RunSource {
   RemovedRuns remove_runs(uint64_t run_set_id, std::span<const uint64_t> run_names);
   RemovedRuns remove_set(uint64_t run_set_id);
 
-  // Deletes the runs of the sets that were last activated, read or written before `cutoff`.
+  // Returns the wall time at construction plus the time since then, so it ignores clock steps.
+  ScratchSpace::TimePoint get_time() const {
+    return start_time_ + (std::chrono::steady_clock::now() - steady_start_time_);
+  }
+
+  // Counts as a use of the set, if it is stored.
+  void renew_set(uint64_t run_set_id);
+
+  // Deletes the runs of the sets that were last activated, read or written before `cutoff`, by
+  // get_time.
   void delete_unused_runs(ScratchSpace::TimePoint cutoff);
 
   Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t seal_hash,
@@ -113,13 +123,14 @@ class RunStore final : public fetch::RunSource {
   Result<std::shared_ptr<const run::RunReader>> open_run(const ActiveSet& set,
                                                          run::RunIdentity identity,
                                                          const std::string& path);
-  // Records a transient error of open_run. Returns whether such errors have lasted too long.
-  bool record_open_failure(const std::string& path);
-  // Deletes the copy at `path` and reports the loss, unless another copy has replaced it.
+  // Reports the loss of the copy at `path`, unless another copy has replaced it. Deletes it, or
+  // after a transient error only closes it.
   void discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
                     const Status& reason);
 
   const Options options_;
+  const ScratchSpace::TimePoint start_time_ = std::chrono::system_clock::now();
+  const std::chrono::steady_clock::time_point steady_start_time_ = std::chrono::steady_clock::now();
   run::RunIndexCache index_cache_;
   run::ReadCache read_cache_{options_.read_cache_limits};
 
@@ -127,8 +138,8 @@ class RunStore final : public fetch::RunSource {
   std::map<uint64_t, StoredSet> sets_ ABSL_GUARDED_BY(mutex_);
   ActiveSet active_ ABSL_GUARDED_BY(mutex_);            // Its plan is null if no set is active.
   ReadersByName open_readers_ ABSL_GUARDED_BY(mutex_);  // Under `active_`.
-  // By path, the first of the transient errors since the last successful open under `active_`.
-  std::map<std::string, std::chrono::steady_clock::time_point> open_failure_times_
+  // By run name, when the next transient error under `active_` is reported.
+  std::map<uint64_t, std::chrono::steady_clock::time_point> next_report_times_
       ABSL_GUARDED_BY(mutex_);
 };
 

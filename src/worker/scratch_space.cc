@@ -26,6 +26,7 @@
 #include "storage/known_mounts.h"
 #include "storage/posix_files.h"
 #include "storage/url.h"
+#include "worker/failure_cause.h"
 #include "worker/process_info.h"
 
 namespace rangesort::worker {
@@ -465,12 +466,15 @@ void ScratchSpace::measure_capacity() {
   capacity_bytes_ = std::min(capacity_bytes, limit_bytes_);
 }
 
-// A file system without O_DIRECT is not probed: only the duration matters.
-void ScratchSpace::probe_disk() const {
-  std::ignore = inject_fault("scratch.probe");
+// A file system without O_DIRECT is not probed.
+bool ScratchSpace::probe_disk() const {
+  Status status = inject_fault("scratch.probe");
   alignas(kDirectIoAlignmentBytes) char block[kDirectIoAlignmentBytes];
   const FileDescriptor file(::open(probe_path_.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  std::ignore = ::read(file.get(), block, sizeof(block));
+  if (!file.is_open() || ::read(file.get(), block, sizeof(block)) < 0) {
+    status.Update(make_errno_error(errno, "read", probe_path_));
+  }
+  return !is_timeout_error(status);
 }
 
 uint64_t ScratchSpace::get_free_bytes() const {

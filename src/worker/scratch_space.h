@@ -120,8 +120,9 @@ class ScratchSpace {
   // Asks the file systems for the value that get_free_bytes is based on.
   void measure_capacity();
 
-  // Reads a block past the page cache, and so waits while the first disk is stalled.
-  void probe_disk() const;
+  // Reads a block past the page cache, and so waits while the first disk is stalled. Returns
+  // false if it times out.
+  bool probe_disk() const;
 
   // Neither waits for a disk.
   uint64_t get_free_bytes() const;

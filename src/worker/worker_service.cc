@@ -118,6 +118,7 @@ Status WorkerService::create_components() {
     message.mutable_runs_lost()->set_run_set_id(run_set_id);
     message.mutable_runs_lost()->add_run_names(name);
     message.mutable_runs_lost()->set_reason(get_message(reason));
+    message.mutable_runs_lost()->set_is_transient(absl::IsUnavailable(reason));
     outbox_.add_message(std::move(message));
   };
   const auto report_fetch_problem = [this](const proto::FetchProblem& problem) {
@@ -188,8 +189,7 @@ void WorkerService::delete_expired_runs() {
       std::chrono::steady_clock::now() - start_time_ < options_.run_retention) {
     return;
   }
-  const auto cutoff =
-      std::chrono::system_clock::now() - std::max(retention, options_.run_retention);
+  const auto cutoff = runs_->get_time() - std::max(retention, options_.run_retention);
   runs_->delete_unused_runs(cutoff);
   if (++maintenance_count_ % kPeriodsPerDirectoryScan == 0) {
     scratch_->delete_abandoned_files(cutoff).IgnoreError();
@@ -201,8 +201,7 @@ void WorkerService::maintain_scratch() {
   delete_expired_runs();
   scratch_->retry_deletions();
   scratch_->measure_capacity();
-  scratch_->probe_disk();
-  probe_time_ = std::chrono::steady_clock::now();
+  if (scratch_->probe_disk()) probe_time_ = std::chrono::steady_clock::now();
 }
 
 bool WorkerService::is_probe_late() const {
@@ -255,6 +254,7 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
   using Message = proto::CoordinatorMessage;
   switch (message.body_case()) {
     case Message::kWelcome:
+      for (const uint64_t id : message.welcome().retained_run_set_ids()) runs_->renew_set(id);
       run_retention_ =
           kRetentionMargin +
           std::min<std::chrono::seconds>(

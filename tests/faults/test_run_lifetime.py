@@ -113,6 +113,9 @@ def test_runs_are_kept_for_the_time_of_retain_failed(cluster, retention, age_hou
     [worker] = cluster.start(1)
     prepare_job(cluster, create_random_job(cluster, 10_000))
     worker.terminate()
+    # Of a job that the coordinator does not know. It releases the others itself.
+    for path in worker.list_run_files():
+        path.rename(path.with_name("f" * 16 + path.name[16:]))
     paths = worker.list_run_files()
     assert paths
     for path in paths:
@@ -130,3 +133,19 @@ def test_runs_are_kept_for_the_time_of_retain_failed(cluster, retention, age_hou
     cluster.wait_for_workers()
     wait_for_expiry_check()
     assert worker.list_run_files() == (paths if is_kept else [])
+
+
+def test_runs_of_a_prepared_job_survive_a_forward_step_of_the_clock_of_their_worker(cluster):
+    """Older modification times are what a worker sees of such a step."""
+    [worker] = cluster.start(1)
+    prepare_job(cluster, create_random_job(cluster, 10_000))
+    worker.terminate()
+    paths = worker.list_run_files()
+    assert paths
+    for path in paths:
+        os.utime(path, (time.time() - 4 * 24 * 3600,) * 2)
+    worker.start(faults="scratch.probe=sleep:0")
+    cluster.wait_for_workers()
+    count = worker.count_faults("scratch.probe")
+    wait_until(lambda: worker.count_faults("scratch.probe") > count + 1, "two probes start")
+    assert worker.list_run_files() == paths

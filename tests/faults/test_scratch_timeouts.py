@@ -1,6 +1,8 @@
-"""A scratch disk that stores runs, but whose reads time out."""
+"""Scratch disks whose reads or writes time out."""
 
+from support.checker import check_output
 from support.gated_job import GatedJob
+from support.records import create_job, make_records
 
 
 def test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed(cluster):
@@ -25,3 +27,44 @@ def test_brief_timeouts_lose_no_run(cluster):
     gated.run_to_success()
     assert worker.count_faults("scratch.open", "etimedout") == 2
     assert gated.list_events("run_lost") == []
+
+
+def test_brief_timeouts_of_open_runs_lose_none(cluster):
+    gated = GatedJob(cluster)
+    rules = ",".join(f"fetch.serve=etimedout@{count}" for count in range(20, 40))
+    workers = gated.add_workers(2, faults=rules)
+    status = gated.run_to_success()
+    assert all(worker.count_faults("fetch.serve", "etimedout") == 20 for worker in workers)
+    assert gated.list_events("run_lost") == [] and status["maps"]["reruns"] == 0
+
+
+def test_job_waits_while_writes_to_its_only_scratch_time_out(cluster):
+    gated = GatedJob(cluster)
+    rules = ",".join(f"scratch.write=etimedout@{count}" for count in range(1, 7))
+    [worker] = gated.add_workers(1, faults=rules)
+    gated.submit()
+    gated.gate.open()
+    status = cluster.wait_for_job(gated.job_id, expected_status=None)
+    assert worker.count_faults("scratch.write", "etimedout") >= 3
+    assert status["state"] == "succeeded", status["error"]
+    check_output(gated.job)
+
+
+def test_worker_whose_writes_time_out_keeps_no_rerun_from_the_other(cluster):
+    gated = GatedJob(cluster)
+    [holder] = gated.add_workers(1)
+    gated.run_to_gate()
+    [faulty_worker] = gated.add_workers(1, faults="scratch.write=etimedout")
+    holder.list_run_files()[0].unlink()
+    gated.run_to_success()
+    assert faulty_worker.count_faults("scratch.write", "etimedout")
+
+
+def test_small_worker_replaces_a_large_one_whose_writes_time_out(cluster):
+    [large_worker] = cluster.start(1, memory="256MiB", faults="scratch.write=etimedout")
+    job = create_job(cluster.storage, make_records(600_000), file_count=1)
+    cluster.start(1, memory="16MiB")
+    status = cluster.run_job(job)
+    assert large_worker.count_faults("scratch.write", "etimedout")
+    assert cluster.list_events(status["job_id"], "plan_discarded")
+    check_output(job)

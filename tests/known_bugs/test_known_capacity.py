@@ -1,10 +1,6 @@
 """Open bugs: jobs that fail or wait although their workers have the capacity, and lost runs."""
 
-import os
-import time
-
 from support.checker import check_output
-from support.compressors import compress_gzip
 from support.known_bug import expect_bug, mark_known_bug
 from support.process import wait_until
 from support.records import create_job, make_random_records
@@ -65,15 +61,6 @@ def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
         assert len(new_worker.list_run_files()) == run_count > 0
 
 
-@mark_known_bug(98)
-def test_runs_of_an_omitted_stream_do_not_exhaust_scratch(cluster):
-    job = create_random_job(cluster, 120_000, "--max-bad-files", 1, file_count=1)
-    cluster.storage.write_file(
-        "input/bad.dat.gz", compress_gzip(make_random_records(150_000, seed=2).tobytes())[:-30])
-    cluster.start(1, "--scratch-limit", "20MB", memory="32MiB")
-    check_success_without_shortage(cluster, job)
-
-
 @mark_known_bug(117)
 def test_prepared_job_counts_a_lost_worker(cluster):
     [worker] = cluster.start(1)
@@ -83,40 +70,3 @@ def test_prepared_job_counts_a_lost_worker(cluster):
     status = cluster.get_status(job_id)
     with expect_bug():
         assert status["workers"]["lost"] == 1
-
-
-@mark_known_bug(92)
-def test_small_worker_replaces_a_large_one_whose_disk_fails_after_a_range(cluster):
-    gate = cluster.create_gate()
-    [large_worker] = cluster.start(1, memory="256MiB", faults=gate.make_rule("reduce.start", 2))
-    job = create_random_job(cluster, 600_000, "--ranges", 8, file_count=1)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_status(job_id, lambda status: status["reduces"]["completed"] > 0)
-    cluster.start(1, memory="16MiB")
-    large_worker.kill()
-    for path in large_worker.list_run_files():
-        path.unlink()
-    large_worker.start(faults="scratch.write=eio")
-    status = cluster.wait_for_job(job_id, expected_status=None)
-    assert large_worker.count_faults("scratch.write", "eio")
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
-
-
-@mark_known_bug(94)
-def test_runs_of_a_prepared_job_survive_a_forward_step_of_the_clock_of_their_worker(cluster):
-    """Older modification times are what a worker sees of such a step."""
-    [worker] = cluster.start(1)
-    prepare_job(cluster, create_random_job(cluster, 10_000))
-    worker.terminate()
-    paths = worker.list_run_files()
-    assert paths
-    for path in paths:
-        os.utime(path, (time.time() - 4 * 24 * 3600,) * 2)
-    worker.start(faults="scratch.probe=sleep:0")
-    cluster.wait_for_workers()
-    count = worker.count_faults("scratch.probe")
-    wait_until(lambda: worker.count_faults("scratch.probe") > count + 1, "two probes start")
-    with expect_bug():
-        assert worker.list_run_files() == paths

@@ -93,6 +93,9 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   message.mutable_welcome()->set_heartbeat_interval_ms(kPolicy.heartbeat_interval.count());
   message.mutable_welcome()->set_silence_timeout_ms(kPolicy.coordinator_silence_timeout.count());
   message.mutable_welcome()->set_retain_failed_ms(context_.get_options().retain_failed_ms);
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    if (!job.released()) message.mutable_welcome()->add_retained_run_set_ids(job.run_set_id());
+  }
   context_.send_message(session_id, std::move(message));
   return worker;
 }

@@ -147,6 +147,7 @@ void MapStage::fill_task(proto::Task& task) const {
   map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
   map.set_needs_compression(needs_compression_);
+  map.set_checks_input_if_full(checks_input_if_full(index));
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
   for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
     // Its disk may be found slow within seconds, and the split would then be read once more.
@@ -290,7 +291,11 @@ void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMe
     }
   } else if (message.has_runs_lost() && message.runs_lost().run_set_id() == job.run_set_id()) {
     for (const RunName name : message.runs_lost().run_names()) {
-      handle_run_lost(worker, name, message.runs_lost().reason());
+      if (message.runs_lost().is_transient()) {
+        handle_run_timeout(worker, name, message.runs_lost().reason());
+      } else {
+        handle_run_lost(worker, name, message.runs_lost().reason());
+      }
     }
   }
 }
@@ -347,6 +352,10 @@ void MapStage::add_results(const std::vector<proto::MappedSplit>& results) {
   for (const proto::MappedSplit& result : results) catalog_.try_add_result(result);
 }
 
+void MapStage::handle_run_timeout(const Worker& worker, RunName name, const std::string& reason) {
+  if (read_timeouts_.record_timeout(worker.index)) handle_run_lost(worker, name, reason);
+}
+
 void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::string& reason) {
   if (!runs_.remove_copy(name, worker.index)) return;
   const uint32_t index = catalog_.find_split_of_run(name).value();
@@ -373,6 +382,44 @@ bool MapStage::has_other_host(uint32_t index) const {
   });
 }
 
+// A stream shows only at its end that it is bad, and that the job needs no space for it.
+bool MapStage::checks_input_if_full(uint32_t index) const {
+  const proto::JobRequest& request = job_.job.request();
+  return (request.prepare() || request.input_options().max_bad_file_count() > 0) &&
+         catalog_.get_entry(index).is_size_estimated && !task_states_[index].has_lacked_scratch;
+}
+
+bool MapStage::is_checking_input() const {
+  for (uint32_t index = 0; index < task_states_.size(); ++index) {
+    if (checks_input_if_full(index) && tasks_.is_running(index) &&
+        !tasks_.needs_required_attempt(index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A repaired file may start with the same runs, so they stay until their space is needed.
+bool MapStage::try_delete_bad_runs() {
+  bool has_deleted = false;
+  for (const auto& [index, failure] : input_failures_) {
+    if (failure.bad_files().empty() || catalog_.get_entry(index).is_mapped) continue;
+    has_deleted |= catalog_.try_delete_provisional_runs(index);
+  }
+  return has_deleted;
+}
+
+// For a map that has failed on all workers. A new plan for smaller ones needs no wait.
+bool MapStage::try_await_scratch(uint32_t index, const proto::TaskFailure& failure) {
+  const std::optional<Instant> start_time = task_states_[index].first_timeout_time;
+  if (!start_time || job_.context.get_now() - *start_time > kPolicy.hang_timeout ||
+      !list_replaceable_workers(job_).empty()) {
+    return false;
+  }
+  job_.shortage = "waiting for scratch that times out: " + failure.message();
+  return true;
+}
+
 bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                               bool is_final) {
   const uint32_t index = attempt.identity.index();
@@ -387,8 +434,13 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     task_states_[index].reference_urls = catalog_.select_reference_urls(index, failure.path());
     if (is_first || (host_indexes.size() < 2 && has_other_host(index))) return false;
   }
+  if (failure.is_timeout() && !task_states_[index].first_timeout_time) {
+    task_states_[index].first_timeout_time = job_.context.get_now();
+  }
   if (cause == Failure::SCRATCH_FULL) {
+    task_states_[index].has_lacked_scratch = true;
     record_insufficient_scratch(worker.index);
+    if (try_delete_bad_runs() || (is_final && is_checking_input())) return false;
     if (is_final && job_.context.get_now() >= scratch_retry_time_) {
       scratch_retry_time_ = job_.context.get_now() + kPolicy.shortage_timeout;
     }
@@ -416,7 +468,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     if (try_delete_unknown_runs(job_)) return false;
     job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()), scratch_timer_);
   } else {
-    return true;
+    return cause != Failure::SCRATCH_FAILED || !try_await_scratch(index, failure);
   }
   return false;
 }
@@ -543,7 +595,10 @@ void MapStage::update_need(uint32_t index) {
     }
   }
   // Another attempt has succeeded, or a holder has returned.
-  if (need == Need::kNone) input_failures_.erase(index);
+  if (need == Need::kNone) {
+    input_failures_.erase(index);
+    task_states_[index].first_timeout_time.reset();
+  }
   if (inherited_rerun_indexes_.contains(index)) need = std::max(need, Need::kOptional);
   const bool has_input_failure = input_failures_.contains(index);
   tasks_.set_need(index, has_input_failure ? Need::kNone : need);

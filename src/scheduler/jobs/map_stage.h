@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "scheduler/jobs/execution_context.h"
+#include "scheduler/jobs/read_timeout_monitor.h"
 #include "scheduler/jobs/run_catalog.h"
 #include "scheduler/jobs/run_table.h"
 #include "scheduler/jobs/stage.h"
@@ -51,6 +52,8 @@ class MapStage final : public Stage {
   // Takes results that arrived before this stage existed, like those in an inventory.
   void add_results(const std::vector<proto::MappedSplit>& results);
   void handle_run_lost(const Worker& worker, RunName name, const std::string& reason);
+  // The holder has failed to read the run, but may recover.
+  void handle_run_timeout(const Worker& worker, RunName name, const std::string& reason);
 
   // Call before adopting a map from an earlier epoch. A rerun continues although its runs seem
   // available, because this epoch has yet to find out which holders are slow or unreachable.
@@ -68,7 +71,9 @@ class MapStage final : public Stage {
   struct Task {
     std::vector<RunName> missing_names;  // Increasing: the known runs that it must store.
     std::set<uint32_t> unreadable_host_indexes;
-    std::vector<std::string> reference_urls;  // For the last file that was unreadable.
+    std::vector<std::string> reference_urls;    // For the last file that was unreadable.
+    std::optional<Instant> first_timeout_time;  // Of its scratch, since it was last not needed.
+    bool has_lacked_scratch = false;
   };
 
   TaskSet::Policy create_policy();
@@ -83,6 +88,10 @@ class MapStage final : public Stage {
   void handle_result(const Worker& worker, const proto::TaskResult& result);
   bool has_other_host(uint32_t index) const;
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
+  bool checks_input_if_full(uint32_t index) const;
+  bool try_delete_bad_runs();
+  bool is_checking_input() const;
+  bool try_await_scratch(uint32_t index, const proto::TaskFailure& failure);
   void check_arena_sizes();
   void clear_shortage();
   bool has_available_copy(RunName name) const;
@@ -101,6 +110,7 @@ class MapStage final : public Stage {
   bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;
+  ReadTimeoutMonitor read_timeouts_{job_.context, job_.cluster.workers};
   ShortageTimer arena_timer_;
   ShortageTimer scratch_timer_;
   // For each worker whose last map failed for lack of scratch, the most that it has since reported

@@ -54,6 +54,23 @@ uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
   return sum;
 }
 
+std::vector<WorkerIndex> list_replaceable_workers(const ExecutionContext& job) {
+  bool has_small_worker = false;
+  std::vector<WorkerIndex> large_indexes;
+  for (const Worker& worker : job.cluster.workers.get_workers()) {
+    if (!is_usable_worker(job.cluster, worker) ||
+        worker.scratch_failure_job_id == job.job.job_id()) {
+      continue;
+    }
+    if (has_memory_for_plan(worker, job.job.plan())) {
+      large_indexes.push_back(worker.index);
+    } else {
+      has_small_worker = true;
+    }
+  }
+  return has_small_worker ? large_indexes : std::vector<WorkerIndex>();
+}
+
 bool PlanStage::is_awaiting_workers() {
   const WorkerTable& workers = job_.cluster.workers;
   const Instant now = job_.context.get_now();
@@ -146,26 +163,22 @@ void PlanStage::check_worker_memory() {
 
 void PlanStage::replan_after_scratch_error() {
   const proto::JobRecord& job = job_.job;
-  // A failed job keeps its accepted ranges, but a new plan does not.
-  if (!job_.error || !job.accepted_files().empty() ||
-      !(proto::has_code(*job_.error, proto::ErrorCode::kScratchFailed) ||
-        proto::has_code(*job_.error, proto::ErrorCode::kScratchExhausted))) {
+  if (!job_.error && job_.shortage.empty()) scratch_timer_.stop_timer();
+  if (!job_.error || !(proto::has_code(*job_.error, proto::ErrorCode::kScratchFailed) ||
+                       proto::has_code(*job_.error, proto::ErrorCode::kScratchExhausted))) {
     return;
   }
-  bool has_small_worker = false;
-  std::vector<WorkerIndex> large_indexes;
-  for (const Worker& worker : job_.cluster.workers.get_workers()) {
-    if (!is_usable_worker(job_.cluster, worker) || worker.scratch_failure_job_id == job.job_id()) {
-      continue;
-    }
-    if (has_memory_for_plan(worker, job.plan())) {
-      large_indexes.push_back(worker.index);
-    } else {
-      has_small_worker = true;
-    }
-  }
   // Each new plan marks another worker, so their number is bounded.
-  if (!has_small_worker || large_indexes.empty()) return;
+  const std::vector<WorkerIndex> large_indexes = list_replaceable_workers(job_);
+  if (large_indexes.empty()) return;
+  // As for lost workers, a job that has written ranges waits before it discards them.
+  if (!job.accepted_files().empty() &&
+      scratch_timer_.update_elapsed_time(job_.cluster.workers, job_.context.get_now()) <
+          kPolicy.storage_outage_timeout) {
+    job_.shortage = fmt::format("waiting for scratch on a worker with at least memory={} bytes: {}",
+                                job.plan().min_worker_memory_bytes(), job_.error->message());
+    return job_.error.reset();
+  }
   for (const WorkerIndex index : large_indexes) {
     job_.cluster.workers.get_worker(index).scratch_failure_job_id = job.job_id();
   }

@@ -21,6 +21,9 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job);
 
+// Returns the workers that have the memory for the plan, if a new plan could use smaller ones.
+std::vector<WorkerIndex> list_replaceable_workers(const ExecutionContext& job);
+
 // Waits briefly for the workers of a starting cluster, and logs the plan and the missing splits.
 class PlanStage {
  public:
@@ -44,6 +47,7 @@ class PlanStage {
   ExecutionContext& job_;
   ShortageTimer planning_timer_;  // Runs while no plan is possible.
   ShortageTimer memory_timer_;    // Runs while no worker has the memory for the plan.
+  ShortageTimer scratch_timer_;   // Runs while only smaller workers may have scratch.
   std::optional<Instant> first_worker_time_;
   std::optional<uint64_t> planned_capacity_version_;
 };

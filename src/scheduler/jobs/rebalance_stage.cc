@@ -211,6 +211,14 @@ void RebalanceStage::handle_success(const Attempt& attempt, const proto::TaskRes
 
 bool RebalanceStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                                     bool is_final) {
+  if (failure.is_timeout()) {
+    const RunGroup& group = groups_.at(attempt.identity.index());
+    for (const uint32_t run_id : group.run_ids) {
+      maps_.handle_run_timeout(job_.cluster.workers.get_worker(group.holder),
+                               maps_.get_runs().get_name(run_id), failure.message());
+    }
+    return false;
+  }
   // After RUN_MISSING the holder has named the missing run, and the others are intact.
   if (is_final && failure.cause() != proto::TaskFailure::RUN_MISSING) {
     report_lost_runs(attempt.identity.index(), failure.message());

@@ -154,7 +154,18 @@ void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
   entry.is_mapped = true;
   --unmapped_count_;
   changed_indexes_.insert(index);
-  for (const auto& [name, stored_bytes] : provisional_runs) {
+  delete_copies(provisional_runs);
+}
+
+bool RunCatalog::try_delete_provisional_runs(uint32_t index) {
+  const auto provisional_runs = std::exchange(entries_[index].stored_bytes_by_run, {});
+  delete_copies(provisional_runs);
+  changed_indexes_.insert(index);
+  return !provisional_runs.empty();
+}
+
+void RunCatalog::delete_copies(const std::map<RunName, uint64_t>& stored_bytes_by_run) {
+  for (const auto& [name, stored_bytes] : stored_bytes_by_run) {
     indexes_by_run_.erase(name);
     for (const WorkerIndex holder : std::vector(runs_.get_holders(name))) {
       runs_.remove_copy(name, holder);

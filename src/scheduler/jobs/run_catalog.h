@@ -46,11 +46,14 @@ class RunCatalog {
   // Logs the first result for the pinned versions. Returns false if the split has a result with
   // other runs, and `result` is for the same versions or ignored them.
   bool try_add_result(const proto::MappedSplit& result);
+  // Returns whether the split had any. Requires: it is not mapped.
+  bool try_delete_provisional_runs(uint32_t index);
   // Returns the splits that have got a result since the last call.
   std::set<uint32_t> take_changed_splits() { return std::exchange(changed_indexes_, {}); }
 
  private:
   void set_result(uint32_t index, const proto::MappedSplit& result);
+  void delete_copies(const std::map<RunName, uint64_t>& stored_bytes_by_run);
   void log_input_size();
 
   ExecutionContext& job_;

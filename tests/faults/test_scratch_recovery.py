@@ -1,0 +1,74 @@
+"""A job gets back the scratch of a bad stream, and waits for that of its only large worker."""
+
+import pytest
+
+from support.checker import check_output
+from support.compressors import compress_gzip
+from support.process import wait_until
+from support.records import Job, create_job, make_random_records
+
+KEY = "0:10"
+
+
+def run_to_end_or_shortage(cluster, job):
+    job_id = cluster.submit_job(job)
+
+    def get_decisive_status():
+        status = cluster.get_status(job_id)
+        has_ended = status["state"] not in ("queued", "running")
+        return status if has_ended or "scratch" in (status["blocked_reason"] or "") else None
+
+    return wait_until(get_decisive_status, "the job ends or lacks scratch")
+
+
+@pytest.mark.parametrize("is_good_file_compressed", [False, True])
+@pytest.mark.parametrize("bad_count", [110_000, 150_000, 300_000])
+def test_runs_of_an_omitted_stream_do_not_exhaust_scratch(cluster, is_good_file_compressed,
+                                                          bad_count):
+    records = make_random_records(120_000)
+    if is_good_file_compressed:
+        cluster.storage.write_file("input/good.dat.gz", compress_gzip(records.tobytes()))
+    else:
+        cluster.storage.write_file("input/good.dat", records.tobytes())
+    cluster.storage.write_file(
+        "input/bad.dat.gz", compress_gzip(make_random_records(bad_count, seed=2).tobytes())[:-30])
+    cluster.start(1, "--scratch-limit", "20MB", memory="32MiB")
+    job = Job(cluster.storage, records, key=KEY, options=("--max-bad-files", 1))
+    status = run_to_end_or_shortage(cluster, job)
+    assert status["state"] == "succeeded", status["error"] or status["blocked_reason"]
+    assert "bad.dat.gz" in str(status["bad_files"])
+    check_output(job)
+
+
+def test_good_stream_that_does_not_fit_is_not_omitted(cluster):
+    records = make_random_records(120_000)
+    cluster.storage.write_file("input/good.dat.gz", compress_gzip(records.tobytes()))
+    cluster.start(1, "--scratch-limit", "6MB", memory="32MiB")
+    job = Job(cluster.storage, records, key=KEY, options=("--max-bad-files", 1))
+    status = run_to_end_or_shortage(cluster, job)
+    assert "--scratch-limit" in status["blocked_reason"]
+    cluster.start(1, memory="32MiB")
+    assert cluster.wait_for_job(status["job_id"])["bad_files"] == []
+    check_output(job)
+
+
+def test_job_with_ranges_waits_for_the_disk_of_its_large_worker(cluster):
+    """ShortageTest shows that the small worker takes over after 15 minutes."""
+    gate = cluster.create_gate()
+    [large_worker] = cluster.start(1, memory="256MiB", faults=gate.make_rule("reduce.start", 2))
+    job = create_job(cluster.storage, make_random_records(600_000), "--ranges", 8, key=KEY,
+                     file_count=1)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda status: status["reduces"]["completed"] > 0)
+    cluster.start(1, memory="16MiB")
+    large_worker.kill()
+    for path in large_worker.list_run_files():
+        path.unlink()
+    large_worker.start(faults="scratch.write=eio")
+    status = cluster.wait_for_status(job_id, lambda status: status["state"] == "failed"
+                                     or "waiting for scratch" in (status["blocked_reason"] or ""))
+    assert status["state"] == "running" and "EIO" in status["blocked_reason"], status["error"]
+    large_worker.kill()
+    large_worker.start(faults="")
+    assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 0
+    check_output(job)
