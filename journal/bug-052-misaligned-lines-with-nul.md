@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: Lines are sorted as misaligned records if they have a binary field or end with a NUL byte, and their sizes are irregular or divide the record size; so are NUL-padded lines whose padding ends at very irregular offsets. Pass `--record-terminator lf`. Conversely, padded records whose last integer is 10 at a constant period are refused as lines; pass `--record-terminator none`.
+Known issue: Lines are sorted as misaligned records if they have a binary field or end with a NUL byte, and their sizes are irregular or divide the record size; so are NUL-padded lines whose padding ends at very irregular offsets. Pass `--record-terminator lf`. Conversely, padded records whose last integer is 10 at a constant period, or whose padded field follows a line feed at a variable offset, are refused as lines; pass `--record-terminator none`.
 
 Known from the journal (K12), and reproduced by a model on 2b3457f.
 
@@ -31,6 +31,8 @@ The model tester "options" found the price of that: records whose last field is 
 Irregular lines, such as a mix of LF and CRLF, are recognized by their padding. It ends at a few offsets of whichever unit is real, so a head is lines if it has less than half as many such offsets in its lines as in its records. Records with line feeds in a free text field have few offsets in a record, and are sorted. Refusing padded text whose line feeds occur at nearly every offset of a record was rejected: it misses lines that do not drift, and refuses records that are nearly all free text.
 
 No rule is right for all remaining files. Irregular lines with a binary field are, byte for byte, also binary records with some bytes of 10. Lines of 50 bytes that end with NUL and a line feed are also records with two big-endian integers of 10.
+
+The model tester "paths3" (find 3) showed that this refused records with three or more line ends at constant offsets. A line feed at one offset of every record now exempts a head; `test_padded_records_with_several_line_ends_at_constant_offsets_are_sorted` failed before. Records with a variable text, a line feed and then a padded field of constant length have the layout of such lines, and stay refused.
 
 ## Cost
 

@@ -18,6 +18,8 @@ One rule in the retry loop covers every request for an object, in the Python rea
 
 Requiring the request id was rejected, since some stores send none. A page that has an ETag and another content type still passes; reading each file back would not help, because the page can answer that request too.
 
+The model tester "paths3" (find 1) showed that the first version also required an ETag of the reply about a bucket's versioning, so no job started on a store without request ids. `test_store_without_request_ids_serves_a_job` failed on it.
+
 ## Cost
 
 No further request. On a store without request ids, an input object of type `text/html` counts as unavailable.

@@ -14,11 +14,13 @@ A token had expired, and three commands wrote the new key id, token and secret 5
 
 ## Fix
 
-For one minute after a reply that names an expired token, every denial is retried.
+For one minute after a reply that names an expired token, a denial of the signature, the token or the key id is retried.
+
+The first version retried every denial. The model tester "paths3" (find 2) showed that the expected denials of a least-privilege policy then failed each submission after a renewal. `test_denial_of_an_optional_request_after_an_expiry_is_not_retried` failed on it.
 
 ## Cost
 
-A real denial in that minute is reported up to a minute later.
+A wrong secret in that minute is reported up to a minute later.
 
 ## Tests
 

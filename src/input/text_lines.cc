@@ -144,10 +144,20 @@ bool has_padded_lines(std::string_view head, uint32_t record_size) {
           ends_record(lines.back()));
 }
 
+bool has_line_feed_at_constant_offset(std::string_view head, uint32_t record_size) {
+  for (size_t offset = head.find('\n'); offset < record_size;
+       offset = head.find('\n', offset + 1)) {
+    size_t later_offset = offset;
+    while (later_offset < head.size() && head[later_offset] == '\n') later_offset += record_size;
+    if (later_offset >= head.size()) return true;
+  }
+  return false;
+}
+
 // Returns whether `head` is text whose NUL-padded fields are aligned with its lines instead of its
 // records: they end at far fewer distinct offsets of a line than of a record.
 bool has_line_aligned_padding(std::string_view head, uint32_t record_size) {
-  if (!is_padded_text(head)) return false;
+  if (!is_padded_text(head) || has_line_feed_at_constant_offset(head, record_size)) return false;
   std::set<size_t> line_offsets, record_offsets;
   size_t line_start = 0, line_count = 0;
   for (size_t offset = 1; offset < head.size(); ++offset) {

@@ -60,7 +60,9 @@ bool CredentialCache::handle_refusal(const S3Credentials& credentials,
       last_fetch_time_ < refusal_time - (has_expired ? kMinRenewalInterval : 0s)) {
     renew_credentials();
   }
-  return refusal_time < replacement_end_time_ || get_credentials() != credentials;
+  const bool may_be_mixed = error_code == "SignatureDoesNotMatch" || error_code == "InvalidToken" ||
+                            is_expired_token_code(error_code);
+  return (may_be_mixed && refusal_time < replacement_end_time_) || get_credentials() != credentials;
 }
 
 void CredentialCache::renew_credentials() {

@@ -39,3 +39,24 @@ def test_mixed_credentials_after_an_expiry_are_retried(cluster, minio_server):
     write_credentials(key_id, secret, "")
     cluster.wait_for_job(job_id)
     check_output(job)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_denial_of_an_optional_request_after_an_expiry_is_not_retried(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    job = create_job(cluster.storage, make_records(1000))
+    keys = (f"[default]\naws_access_key_id={cluster.environment.pop('AWS_ACCESS_KEY_ID')}\n"
+            f"aws_secret_access_key={cluster.environment.pop('AWS_SECRET_ACCESS_KEY')}\n")
+    path = cluster.directory / "credentials"
+    cluster.environment["AWS_SHARED_CREDENTIALS_FILE"] = str(path)
+    path.write_text(f"{keys}aws_session_token=old\n")
+
+    def renew_and_refuse(request):
+        path.write_text(keys)
+        make_error_action(400, "ExpiredToken")(request)
+
+    expired = proxy.add_rule(r"\nx-amz-security-token: old", itertools.repeat(renew_and_refuse))
+    denied = proxy.add_rule(r"^GET \S*\?versioning",
+                            itertools.repeat(make_error_action(403, "AccessDenied")))
+    cluster.run_command("sort", *job.get_options(), "--dry-run")
+    assert expired.match_count > 0 and denied.match_count == 1

@@ -110,3 +110,9 @@ def test_records_with_line_feeds_in_a_padded_text_field_are_sorted(tree, last_fi
                        + make_address().ljust(90 - len(last_field), b"\0") + last_field
                        for index in range(1000)])
     tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_padded_records_with_several_line_ends_at_constant_offsets_are_sorted(tree):
+    write_lines(tree, [b"1Z%018d\r\n" % index + (b"Lane".ljust(24, b"\0") + b"\r\n") * 3
+                       for index in range(1000)])
+    tree.sort(["input"], "output", ["input/a.dat"])

@@ -178,12 +178,22 @@ def test_job_retries_a_gateway_404(cluster, minio_server):
     check_output(job)
 
 
-def test_store_without_request_ids_reports_absent_files(cluster, output_url, proxy):
-    def remove_request_id(request):
-        reply = request.fetch_reply()
-        del reply.headers["x-amz-request-id"]
-        request.send_reply(reply)
+def remove_request_id(request):
+    reply = request.fetch_reply()
+    del reply.headers["x-amz-request-id"]
+    request.send_reply(reply)
 
+
+def test_store_without_request_ids_serves_a_job(cluster, minio_server):
+    rule = insert_s3_proxy(cluster, minio_server).add_rule("", itertools.repeat(remove_request_id))
+    cluster.start(1)
+    job = create_job(cluster.storage, make_records(RECORD_COUNT))
+    cluster.run_job(job)
+    check_output(job)
+    assert rule.match_count > 0
+
+
+def test_store_without_request_ids_reports_absent_files(cluster, output_url, proxy):
     proxy.add_rule("", itertools.repeat(remove_request_id))
     assert isinstance(read_with_python(f"{output_url}-absent"), FileNotFoundError)
     result = cluster.run_command("read", f"{output_url}-absent", expected_status=None)
