@@ -1,8 +1,6 @@
 # Bug 182: after a state restore, a night that is sorted again keeps its job id
 
-State: open
-
-Known issue: If the state is restored from a backup in which a night's job is unfinished, and that night's output is deleted before its command is repeated, the new output has the old job id. Pinned URLs then read it without an error, so shards can mix both outputs. After a restore, repeat each night's command before deleting its output.
+State: fixed
 
 Found by the model tester "core2" (find 9).
 
@@ -16,12 +14,16 @@ A pin is only the job id. A continued job keeps its id, and after the deletion n
 
 ## Fix
 
-None was attempted. A pin would have to include the manifest's checksum, which changes the URL format in every reader. A new id for each continued job would break `wait` and the staging directory.
+A pin is the job id and the manifest's `commit_time`: `URL#job_id=JOB_ID@COMMIT_TIME` in both readers, and one more field for each output in `--exclude-sorted`. Two publications with one pin would need the same millisecond.
+
+Rejected: the records' checksum, which stays if the same records get other ranges; and a new id for each continued job, which would break `wait` and the staging directory.
+
+By reading, the comparisons of job ids in input lists, which serve warnings and the nightly command's check of moved outputs, still take the two outputs for one.
 
 ## Cost
 
-None.
+None. No release has had the earlier form of the URL.
 
 ## Tests
 
-`tests/known_bugs/test_known_reused_job_id.py` is the expected failure.
+In `tests/faults/test_restored_state.py`, `test_pinned_url_fails_once_a_restored_job_has_sorted_its_night_again` and `test_late_job_fails_once_a_restored_job_has_sorted_its_night_again` got exit status 0 before the fix. The original script passes.

@@ -69,7 +69,7 @@ class SortedOutput:
     @property
     def pinned_urls(self) -> list[str]:
         """URLs that open exactly these outputs, and raise ValueError once one is replaced."""
-        return [f"{output.directory.url}#job_id={output.manifest.job_id}"
+        return [f"{output.directory.url}#job_id={_format_pin(output.manifest)}"
                 for output in self._outputs]
 
     @property
@@ -150,12 +150,18 @@ class SortedOutput:
                              MAX_ARRAY_BYTES // self._layout.record_size)
 
 
+def _format_pin(manifest: Manifest) -> str:
+    """After a restore of the state, one job can publish a second output."""
+    return f"{manifest.job_id}@{manifest.commit_time}"
+
+
 def _open_output(argument: str) -> OutputFiles:
-    url, job_id = split_pinned_url(argument)
+    url, expected_pin = split_pinned_url(argument)
     output = OutputFiles(url)
-    if job_id not in ("", output.manifest.job_id):
-        raise ValueError(f"output={url} was replaced: it has job_id={output.manifest.job_id}, not "
-                         f"job_id={job_id}; discard the results of all shards, and list the "
+    pin = _format_pin(output.manifest)
+    if expected_pin not in ("", pin):
+        raise ValueError(f"output={url} was replaced: it has job_id={pin}, not "
+                         f"job_id={expected_pin}; discard the results of all shards, and list the "
                          "outputs again")
     return output
 

@@ -15,7 +15,7 @@ from rangesort.storage import (Directory, Gateway404Error, S3Directory, Unsuppor
 LATE_OUTPUT_NAME = re.compile(r"(.*)-late-[0-9]*", re.DOTALL)
 POSIX_STAGING_NAME = re.compile(r"\.(.+)\.rangesort-[0-9A-Fa-f]{8,}", re.DOTALL)
 UNFINISHED_MARKER_NAME = ".unfinished"
-PINNED_URL = re.compile(r"(.*)#job_id=([0-9A-Fa-f]{8,})", re.DOTALL)
+PINNED_URL = re.compile(r"(.*)#job_id=([0-9A-Fa-f]{8,64}@[-0-9:.TZ]{1,64})", re.DOTALL)
 GLOB_CHARACTER = re.compile(r"[*?\[]")
 
 
@@ -57,7 +57,7 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
 
 
 def split_pinned_url(url: str) -> tuple[str, str]:
-    """Returns the URL and the job id of URL#job_id=JOB_ID. Any other URL has an empty job id."""
+    """Returns the URL and the pin of URL#job_id=PIN. Any other URL has an empty pin."""
     return (match[1], match[2]) if (match := PINNED_URL.fullmatch(url)) else (url, "")
 
 

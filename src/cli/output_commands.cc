@@ -32,13 +32,14 @@ Result<output::OutputReader> open_outputs(
   RS_ASSIGN_OR_RETURN(
       output::OutputReader reader,
       output::OutputReader::open(outputs.urls, duplicate_files, outputs.linked_late_urls));
-  for (size_t index = 0; index < outputs.job_ids.size(); ++index) {
+  for (size_t index = 0; index < outputs.pins.size(); ++index) {
     const auto& [url, manifest] = reader.get_outputs()[index];
-    if (outputs.job_ids[index].empty() || outputs.job_ids[index] == manifest.job_id) continue;
+    const std::string pin = client::format_pin(manifest);
+    if (outputs.pins[index].empty() || outputs.pins[index] == pin) continue;
     return make_error(StatusCode::kInvalidArgument,
                       "output={} was replaced: it has job_id={}, not job_id={}; discard the "
                       "results of all shards, and list the outputs again",
-                      url, manifest.job_id, outputs.job_ids[index]);
+                      url, pin, outputs.pins[index]);
   }
   for (const std::string& warning : reader.get_warnings()) console::print_warning(warning);
   RS_ASSIGN_OR_RETURN(const auto late_warnings, client::check_late_outputs(outputs));
@@ -62,7 +63,7 @@ Status check_shard_outputs(const output::RecordSelection& selection,
 Status print_pinned_urls(const output::OutputReader& reader, bool is_json) {
   std::vector<std::string> urls;
   for (const auto& [url, manifest] : reader.get_outputs()) {
-    urls.push_back(client::format_pinned_url(url, manifest.job_id));
+    urls.push_back(client::format_pinned_url(url, manifest));
   }
   if (is_json) {
     console::print_json({{"outputs", urls}});

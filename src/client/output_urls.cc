@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "base/late_output.h"
 #include "base/parallel.h"
+#include "base/units.h"
 #include "client/job_options.h"
 #include "input/excluded_outputs.h"
 #include "input/file_names.h"
@@ -123,27 +125,32 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   return matches;
 }
 
-// Returns the URL and the job id, which is empty unless `argument` is pinned.
+// Returns the URL and the pin, which is empty unless `argument` is pinned.
 std::pair<std::string, std::string> split_pinned_url(const std::string& argument) {
   const size_t offset = argument.rfind(kPinInfix);
   if (offset == std::string::npos) return {argument, ""};
-  std::string job_id = argument.substr(offset + kPinInfix.size());
-  if (!input::is_job_id(job_id)) return {argument, ""};
-  return {argument.substr(0, offset), std::move(job_id)};
+  static const std::regex pattern("[0-9A-Fa-f]{8,64}@[-0-9:.TZ]{1,64}");
+  std::string pin = argument.substr(offset + kPinInfix.size());
+  if (!std::regex_match(pin, pattern)) return {argument, ""};
+  return {argument.substr(0, offset), std::move(pin)};
 }
 
 }  // namespace
 
-std::string format_pinned_url(std::string_view url, std::string_view job_id) {
-  return fmt::format("{}{}{}", url, kPinInfix, job_id);
+std::string format_pin(const output::Manifest& manifest) {
+  return fmt::format("{}@{}", manifest.job_id, format_timestamp(manifest.commit_unix_ms));
+}
+
+std::string format_pinned_url(std::string_view url, const output::Manifest& manifest) {
+  return fmt::format("{}{}{}", url, kPinInfix, format_pin(manifest));
 }
 
 Status add_output_url(std::string_view option_name, const std::string& argument,
                       OutputUrls& outputs) {
-  const auto [text, job_id] = split_pinned_url(argument);
+  const auto [text, pin] = split_pinned_url(argument);
   RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
   outputs.urls.push_back(url);
-  outputs.job_ids.push_back(job_id);
+  outputs.pins.push_back(pin);
   RS_ASSIGN_OR_RETURN(std::vector<std::string> link_urls, storage::list_link_urls(text));
   for (std::string& link_url : link_urls) {
     if (is_late_output_url(link_url)) outputs.linked_late_urls.insert(url);
@@ -172,7 +179,7 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
       if (match.url == own_output_url) continue;
       if (match.staging_url.empty() && !match.is_hidden) {
         outputs.urls.push_back(match.url);
-        outputs.job_ids.emplace_back();
+        outputs.pins.emplace_back();
         const std::vector<std::string> paths = input::list_output_paths(match.url, {});
         outputs.link_urls.insert(outputs.link_urls.end(), paths.begin() + 1, paths.end());
         ++match_count;
@@ -207,7 +214,7 @@ Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::st
                                                        std::string& listing_refusal) {
   RS_ASSIGN_OR_RETURN(OutputUrls outputs,
                       resolve_output_urls("--exclude-sorted", arguments, own_output_url));
-  if (std::ranges::any_of(outputs.job_ids, [](const auto& job_id) { return !job_id.empty(); })) {
+  if (std::ranges::any_of(outputs.pins, [](const auto& pin) { return !pin.empty(); })) {
     return make_error(StatusCode::kInvalidArgument, "--exclude-sorted takes no URL with {}",
                       kPinInfix);
   }

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "base/status.h"
+#include "output/manifest.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::client {
 
 struct OutputUrls {
   std::vector<std::string> urls;
-  std::vector<std::string> job_ids;  // For each of `urls`; empty unless its argument is pinned.
+  std::vector<std::string> pins;  // For each of `urls`; empty unless its argument is pinned.
   // The other paths of those of `urls` that involve symbolic links: each link on the way, and the
   // target of a glob's match. Late outputs are named after any of them.
   std::vector<std::string> link_urls;
@@ -21,8 +22,11 @@ struct OutputUrls {
   std::string multiple_match_glob;         // A glob that stands for several of `urls`, or empty.
 };
 
-// Returns URL#job_id=JOB_ID, which names the output at `url` only while it is that job's.
-std::string format_pinned_url(std::string_view url, std::string_view job_id);
+// Returns JOB_ID@COMMIT_TIME. After a restore of the state, one job can publish a second output.
+std::string format_pin(const output::Manifest& manifest);
+
+// Returns URL#job_id=PIN, which names the output at `url` only while it has that manifest.
+std::string format_pinned_url(std::string_view url, const output::Manifest& manifest);
 
 // Adds the output that `argument` names. It may be pinned, and is not taken for a glob.
 Status add_output_url(std::string_view option_name, const std::string& argument,

@@ -21,6 +21,7 @@ Status pin_excluded_outputs(proto::JobRequest& request) {
     proto::ExcludedOutput& output = *request.add_excluded_outputs();
     output.set_url(url);
     output.set_job_id(manifest.job_id);
+    output.set_commit_unix_ms(manifest.commit_unix_ms);
   };
   for (const std::string& url : request.input_options().excluded_output_urls()) {
     if (urls.contains(url)) continue;
@@ -41,9 +42,11 @@ Status check_excluded_outputs(const proto::JobRequest& request) {
   for (const proto::ExcludedOutput& pinned : request.excluded_outputs()) {
     urls.insert(pinned.url());
     RS_ASSIGN_OR_RETURN(const auto manifest, output::read_required_manifest(pinned.url()));
-    if (manifest.job_id == pinned.job_id()) continue;
+    if (manifest.job_id == pinned.job_id() && manifest.commit_unix_ms == pinned.commit_unix_ms()) {
+      continue;
+    }
     return make_path_error(StatusCode::kFailedPrecondition, pinned.url(),
-                           "output={} now holds the result of job_id={}", pinned.url(),
+                           "output={} now holds another result, of job_id={}", pinned.url(),
                            manifest.job_id);
   }
   // Earlier releases pinned none.

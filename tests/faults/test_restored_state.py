@@ -4,9 +4,10 @@ import shutil
 
 import pytest
 
+import rangesort
 from support.checker import check_output, get_output_versions, read_manifest
 from support.process import wait_until
-from support.records import create_job, make_records
+from support.records import KEY, create_job, make_records
 
 REPORTED_NAMES = ("state", "input_bytes", "omitted_files", "late_files", "input_warning")
 
@@ -125,3 +126,48 @@ def test_files_of_a_second_moved_manifest_survive_a_second_restore(cluster, stor
         restore_state(cluster, coordinator)
     assert cluster.run_client("cancel", job_id)["cleaned_up"]
     assert get_output_versions(job) == versions
+
+
+def sort_again_with_restored_state(cluster, coordinator, job_id):
+    restore_state(cluster, coordinator)
+    cluster.storage.delete_directory("output")
+    job = create_job(cluster.storage, make_records(700, seed=7), file_count=1)
+    assert cluster.run_job(job)["job_id"] == job_id
+
+
+def publish_prepared_job(cluster, coordinator):
+    """The backup has the job as prepared. Returns its id."""
+    cluster.start(1)
+    job = create_job(cluster.storage, make_records(1000), file_count=1)
+    cluster.run_client("submit", "--prepare", *job.get_options())
+    back_up_state(cluster, coordinator)
+    return cluster.run_job(job)["job_id"]
+
+
+def test_pinned_url_fails_once_a_restored_job_has_sorted_its_night_again(cluster, coordinator):
+    job_id = publish_prepared_job(cluster, coordinator)
+    listing = cluster.run_command("read", cluster.storage.get_url("output"), "--list-outputs")
+    pinned_url = listing.stdout.decode().strip()
+    cluster.run_command("read", pinned_url)
+    sort_again_with_restored_state(cluster, coordinator, job_id)
+    assert "was replaced" in cluster.run_command("read", pinned_url, expected_status=2).stderr
+    with pytest.raises(ValueError, match="was replaced"):
+        rangesort.SortedOutput(pinned_url)
+
+
+def test_late_job_fails_once_a_restored_job_has_sorted_its_night_again(cluster, coordinator):
+    """The late job is a `sort`, whose state the restore does not affect."""
+    storage, gate = cluster.storage, cluster.create_gate()
+    job_id = publish_prepared_job(cluster, coordinator)
+    storage.write_file("input/late.dat", make_records(100, seed=9).tobytes())
+    late = cluster.start_process(
+        "sort", "--workers", 1, "--input", storage.get_url("input"), "--key", KEY,
+        "--output", storage.get_url("late"), "--exclude-sorted", storage.get_url("output"),
+        faults=gate.make_rule("reduce.start"))
+    wait_until(lambda: any("point=reduce.start" in path.read_text()
+                           for path in storage.root.glob(".rangesort-sort-*/logs/*")),
+               "the late job is sealed")
+    storage.delete_file("input/late.dat")
+    sort_again_with_restored_state(cluster, coordinator, job_id)
+    gate.open()
+    assert late.wait_for_exit() == 1 and "--exclude-sorted has changed" in late.read_log()
