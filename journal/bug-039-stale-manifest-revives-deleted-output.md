@@ -53,6 +53,9 @@ condition of a completion is refused as an output. The bucket's event for the ma
 `test_delayed_request_writes_no_manifest_into_a_deleted_output` before the second. The other tests in
 `tests/faults/test_manifest_upload.py` cover an aborted upload and the probe.
 
+The original scripts of this bug and of bug 6 wait for a PUT of the manifest, so three of their forms
+now stop in their set-up. With the completion in its place, all pass.
+
 The fault tests that altered the manifest's PUT now alter its completion, and those for a range's
 upload name a range, so that the probe does not take their faults.
 `test_delayed_commit_whose_retry_is_refused_keeps_its_files` also denies the abort, which would

@@ -1,8 +1,8 @@
 # Bug 97: a continued job keeps the ranges that it discards
 
-State: open
+State: partly fixed
 
-Known issue: A failed job that is continued with another `--compression` or a corrected file keeps its old range files, so an output that fits can fail with `output_unwritable`. `cancel` the job, and repeat the command.
+Known issue: On S3, or if the coordinator restarts at that moment, a job that is continued with another `--compression` or a corrected file keeps its old range files until it ends, so an output that fits can fail with `output_unwritable`. `cancel` the job, and repeat the command.
 
 Found by the model tester "coordinator" (find 12), on 2b3457f.
 
@@ -16,8 +16,14 @@ An output of 1.8 MB failed on a disk of 12 MB, on every repeat.
 
 ## Fix
 
-Not attempted yet. On S3, an earlier deletion must spare the files of a moved manifest (bug 10).
+On POSIX, once a record that discards the accepted files is durable, the job prepares its staging directory again, which deletes exactly those files before any task starts. A published file has a link of its own, so no delay of that deletion can harm an output. The list is not logged.
+
+Rejected: deleting whatever is not accepted, since a paused leader would delete its successor's ranges. S3 is left out, because a staged file there is the published one. A delayed DELETE could hit a file that a restored state has accepted and published.
+
+## Cost
+
+One `unlink` for each discarded file.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_continued_job_deletes_the_ranges_that_it_discards`. It covers the compression, not the corrected file.
+`test_continued_job_deletes_the_ranges_that_it_discards` in `tests/faults/test_discarded_ranges.py` failed with a full disk before the fix, for both changes. The original script passes. The S3 form is an expected failure in `tests/known_bugs/test_known_coordinator.py`.

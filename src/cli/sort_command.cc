@@ -138,7 +138,8 @@ class LocalSort {
     is_resumable_ = true;
     RS_RETURN_IF_ERROR(check_worker_memory(options_.worker, monitor.get_job()));
     const Status status = monitor.wait_for_end();
-    is_resumable_ = !monitor.get_job().cleaned_up();
+    // If another job has published the output, an interrupted one of this state still has files.
+    is_resumable_ = !monitor.get_job().cleaned_up() || !cancel_unfinished_jobs(client).ok();
     return monitor.report_outcome(status, options_.client.json,
                                   "Run the same command to resume it.");
   }

@@ -332,7 +332,11 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
     const Status status = input::check_uncovered_file(file.url(), file.version());
     if (!status.ok()) return {.status = status};
   }
-  if (operation.kind == Kind::kPrepare) return prepare_staging(storage, job);
+  if (operation.kind == Kind::kPrepare) {
+    // The job's cleanup deletes a file that remains.
+    for (const std::string& url : operation.discarded_urls) storage.delete_file(url).IgnoreError();
+    return prepare_staging(storage, job);
+  }
   if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);
   return publish_output(storage, operation, epoch_id, now_unix_ms);
 }

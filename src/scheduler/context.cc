@@ -65,7 +65,23 @@ uint64_t Context::append_record(proto::LogRecord record) {
 
 uint64_t Context::update_job(const proto::JobRecord& job, proto::LogRecord record) {
   record.set_job_id(job.job_id());
-  return append_record(std::move(record));
+  // On a store, a staged file may be a published one. On POSIX, that has a link of its own.
+  const bool may_discard_files = (record.has_seal() || record.plan_change().has_plan() ||
+                                  record.request_change().discards_plan()) &&
+                                 !job.accepted_files().empty() &&
+                                 !proto::is_published_in_place(job);
+  if (!may_discard_files) return append_record(std::move(record));
+  std::vector<std::string> urls;
+  for (const auto& [index, file] : job.accepted_files()) {
+    urls.push_back(file.url());
+    if (file.has_block_checksums_url()) urls.push_back(file.block_checksums_url());
+  }
+  const uint64_t sequence = append_record(std::move(record));
+  if (job.accepted_files().empty()) {
+    run_when_durable(
+        [this, job_id = job.job_id(), urls = std::move(urls)] { discarded_urls_[job_id] = urls; });
+  }
+  return sequence;
 }
 
 void Context::record_event(const proto::JobRecord& job, std::string type, std::string message) {
@@ -155,6 +171,11 @@ std::optional<OutputResult> Context::poll_output_operation(
   } else if (kind == OutputOperation::Kind::kPrepare && !job.accepted_files().empty()) {
     // One file shows whether the staging directory is on an absent mount.
     operation.job.mutable_accepted_files()->insert(*job.accepted_files().begin());
+  }
+  if (kind == OutputOperation::Kind::kPrepare || kind == OutputOperation::Kind::kCleanUp) {
+    if (auto entry = discarded_urls_.extract(job.job_id())) {
+      operation.discarded_urls = std::move(entry.mapped());
+    }
   }
   if (kind == OutputOperation::Kind::kCleanUp && job.state() == proto::FAILED) {
     operation.keeps_unfinished_marker = find_latest_job(job.request().output_url()) == &job;

@@ -71,6 +71,10 @@ class Context {
   void handle_output_result(const std::string& job_id, OutputResult result);
   // Whether an operation of the job is in flight, or its result has not been polled.
   bool has_output_operation(const std::string& job_id) const;
+  // Whether the job has files for its next kPrepare to delete.
+  bool has_discarded_files(const std::string& job_id) const {
+    return discarded_urls_.contains(job_id);
+  }
   // Whether the job's kListInput has been in flight for kPolicy.storage_outage_timeout.
   bool has_overdue_listing(const std::string& job_id) const;
 
@@ -109,6 +113,8 @@ class Context {
   uint64_t durable_sequence_ = 0;
   std::deque<std::pair<uint64_t, std::function<void()>>> deferred_actions_;
   std::map<std::string, OutputState> output_states_;
+  // By job id; see OutputOperation. They are not logged, since the job's cleanup deletes them too.
+  std::map<std::string, std::vector<std::string>> discarded_urls_;
   Status log_error_;
   bool has_client_ = false;
 };

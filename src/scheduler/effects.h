@@ -91,6 +91,9 @@ struct OutputOperation {
   std::optional<PendingListing> pending_listing;  // For kCheck: that of its previous attempt.
   // For kCleanUp: the job has failed and no later one has its output, which is thus still missing.
   bool keeps_unfinished_marker = false;
+  // For kPrepare: the accepted files of an earlier plan or seal, which take space from the new
+  // ones.
+  std::vector<std::string> discarded_urls;
 };
 
 struct OutputResult {

@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from support.checker import check_output
-from support.compressors import make_compressible_records
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
@@ -23,18 +22,17 @@ def drop_capabilities(cluster):
 
 
 @mark_known_bug(97)
-def test_continued_job_deletes_the_ranges_that_it_discards(cluster):
-    namespace = cluster.enter_context(Namespace("mount"))
-    namespace.mount_tmpfs(cluster.storage.root / "disk", 12_000_000)
-    cluster.prefix = namespace.prefix
-    cluster.start(1)
-    job = create_job(cluster.storage, make_compressible_records(200_000), "--ranges", 40,
-                     output="disk/output")
-    assert cluster.run_job(job, expected_status=1)["error"]["code"] == "output_unwritable"
-    status = cluster.run_job(job.replace(options=(*job.options, "--compression", "zstd")),
-                             expected_status=None)
+@on_s3
+def test_continued_job_deletes_the_ranges_that_it_discards_on_s3(cluster, storage):
+    job = create_job(storage, make_records(1000), "--ranges", 8)
+    [worker] = cluster.start(1, faults="output.create=enospc@5+")
+    cluster.run_job(job, expected_status=1)
+    old_paths = {path for path in storage.list_files("output") if "/part-" in path}
+    assert old_paths
+    worker.restart("output.create=enospc@5+")
+    cluster.run_job(job.replace(options=(*job.options, "--compression", "zstd")), expected_status=1)
     with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
+        assert old_paths.isdisjoint(storage.list_files("output"))
 
 
 @mark_known_bug(99)

@@ -92,6 +92,9 @@ std::vector<uint32_t> OutputCommit::advance() {
   Context& context = job_.context;
   const proto::JobRecord& job = job_.job;
   if (!context.is_durable(barrier_sequence_)) return {};
+  if (state_ == State::kStaging && context.has_discarded_files(job.job_id())) {
+    state_ = State::kPreparing;
+  }
   if (state_ == State::kPreparing) {
     const auto result = context.poll_output_operation(job, Kind::kPrepare);
     if (result && handle_result(*result)) state_ = State::kStaging;
