@@ -431,7 +431,7 @@ sort_first_output() {
     echo "output=$output_url keeps its format; the new options apply to its late files" >&2
     [[ ! $expected_count =~ ^[0-9]+$ ]] || is_count_unchecked=true
   elif ((exit_status != 0)); then
-    [[ $reply != *"other exclusions"* ]] ||
+    ((!was_published)) || [[ $reply != *"other exclusions"* ]] ||
       echo "to sort a file that this night excluded, see nightly.md#end-an-exclusion" >&2
     # That job may publish at any time, and does not exclude a late output of another night.
     if $has_unfinished_job && ((exit_status == EXIT_USAGE)); then exit "$exit_status"; fi
@@ -493,13 +493,18 @@ to sort it, see nightly.md#end-an-exclusion; to leave it out, exclude it by anot
 
 # Usage: sort_own_late_files OPTION... As sort_late_files, for this command's night.
 sort_own_late_files() {
+  # The patterns that earlier repeats have recorded apply to this one too.
+  local inherited_options=()
+  if $has_other_nights && ((end_indexes[0] > 1)); then
+    inherited_options=(--inherit-exclude "$(get_last_output_url 0)")
+  fi
   if $has_other_nights &&
     { $excludes_outputs || [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; }; then
     record_exclusions "$@"
-    sort_late_files 0 "$@"
+    sort_late_files 0 "$@" "${inherited_options[@]}"
     check_ended_exclusions "$@"
   else
-    sort_late_files 0 "$@"
+    sort_late_files 0 "$@" "${inherited_options[@]}"
   fi
 }
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. A plain repeat sorts a file that only an earlier repeat excluded, so pass that pattern each time. If `OUTPUT_URL` and `INPUT_URL` share no date, a repeat does not notice that another job has reused its `--exclude-sorted` URL, and sorts the moved output's files again; give each such job its own URL.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. If `OUTPUT_URL` and `INPUT_URL` share no date, a repeat does not notice that another job has reused its `--exclude-sorted` URL, and sorts the moved output's files again; give each such job its own URL. A first output of 1.2 still excludes its neighbours at their old URLs after a move; delete the old outputs, but keep their bucket, for three nights.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -43,7 +43,7 @@ The model tester "nightly2" found, on 9fe86cf:
 - Find 9: a moved `--exclude-sorted` output counted as deleted. The two cannot be told apart, so `--inherit-options` refuses the job if it has anything to sort. The night's own command then names the new URL, or sorts the files.
 - Find 8, open: a day with only excluded files counts as missed. Applying tonight's patterns there hid missed nights, which is worse. The message now names `--allow-empty`.
 - Find 11: a merge listed a file as late that its night had left to an `--exclude-sorted` output.
-- Also open: a plain repeat does not apply the patterns that an earlier repeat recorded.
+- A plain repeat did not apply the patterns that an earlier repeat had recorded. Its late job now gets them with `--inherit-exclude`. `--inherit-options` would also override the repeat's format, and refuse the repeat that names a moved output.
 
 The model tester "final2" found, on bfb08d1:
 
@@ -54,12 +54,13 @@ Since the fix of bug 184, a dated night records each file that it leaves to anot
 
 - Find 6: a list of 1.2 has no holders. Each of its excluded outputs now counts as one, unless it has another night's date. Without a job id, a later commit time shows a replacement.
 - Find 7, a regression: an output of another record size at a recorded URL refused the late job. It cannot hold a file of the night, so it is left out.
+- Finds 9, 10 and 14, regressions: after the outputs were copied or moved, their recorded URLs still led to the old directory. An output there hid a file with status 0, and a missing or unreadable one refused late files. An input list now has its own `output` URL, and `src/output/relocation.cc` moves the recorded URLs with it. A late output of 1.2 shows that URL by its excluded first output. Falling back to the old URL was rejected, since a night that is deleted to be sorted again would then hide its files. If one output is moved alone, the copies that it skipped are therefore refused until their holder is named.
 
 The model tester "core3" (find 1) showed that the comparison of outputs with different keys passed `--duplicate-files` twice.
 
 ## Cost
 
-Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. The client reads the input list of a replaced `--exclude-sorted` output.
+Four new options of `submit`, and two optional members of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. The client reads the input list of a replaced `--exclude-sorted` output.
 
 ## Tests
 
@@ -71,4 +72,4 @@ For finds 3, 4, 6 and 9 of "nightly2", these failed on their exit status or reco
 
 For find 3 of "final2", `test_next_night_does_not_sort_the_file_of_a_moved_output_whose_url_is_reused` got status 0 before the fix. `test_excluded_output_that_is_sorted_again_blocks_no_late_file` has the nearest case without a refusal.
 
-`tests/integration/test_nightly_holders.py` has the reused URLs, the merge, the undated input and the list of 1.2. All failed on 6491d93, except two nearest ordinary cases: the cumulative input, and the deleted neighbour of 1.2. `test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line` got status 4 there.
+`tests/integration/test_nightly_holders.py` has the reused URLs, the merge, the undated input and the list of 1.2. All failed on 6491d93, except two nearest ordinary cases: the cumulative input, and the deleted neighbour of 1.2. `test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line` got status 4 there. The tests of copied and moved outputs in the same file, and `test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat_until_it_is_ended`, failed on 6315ee0 on their records or exit status.

@@ -120,6 +120,8 @@ Result<console::ExitStatus> request_workers(const client::ClientOptions& options
 
 Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
+  if (!options.pattern_output_url.empty())
+    RS_RETURN_IF_ERROR(client::inherit_exclude_patterns(options.pattern_output_url, request));
   if (options.inherited_output_url.empty()) {
     if (options.replaces_exclusions || options.records_exclusions) {
       return make_error(StatusCode::kInvalidArgument,

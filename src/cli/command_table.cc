@@ -264,6 +264,8 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
                 options.job.priority, parse_priority);
   set.add_url({"--inherit-options", "OUTPUT", "Treat late files as the job of this output would"},
               options.inherited_output_url);
+  set.add_url({"--inherit-exclude", "OUTPUT", "Add only the --exclude patterns of this output"},
+              options.pattern_output_url);
   set.add_flag("--replace-exclusions", "With --inherit-options, ignore the given --exclude",
                options.replaces_exclusions);
   set.add_flag("--record-exclusions", "With --inherit-options, only record the given --exclude",

@@ -35,6 +35,7 @@ struct CommandOptions {
   std::string config_file;
   std::string connection_config_file;  // A job's file, of which only the connection keys apply.
   std::string inherited_output_url;
+  std::string pattern_output_url;  // --inherit-exclude
   bool replaces_exclusions = false;
   bool records_exclusions = false;
   std::string cluster_directory;

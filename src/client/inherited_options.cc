@@ -10,6 +10,7 @@
 #include "input/file_names.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
+#include "output/relocation.h"
 #include "output/sources.h"
 #include "storage/storage.h"
 
@@ -47,6 +48,9 @@ Result<RecordedJob> read_job(
                       output::read_input_list(*storage, output_url, *manifest, consume_file));
   *list.options.mutable_exclude_patterns() =
       subtract_patterns(list.options.exclude_patterns(), list.options.transient_exclude_patterns());
+  const output::Relocation relocation(output_url, list);
+  for (std::string& url : *list.options.mutable_excluded_output_urls())
+    url = relocation.relocate_url(url);
   RecordedJob job{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
   if (!job.marks_transient_patterns) {
     // Release 1.2 did not record which of them have such files, nor their jobs.
@@ -55,7 +59,9 @@ Result<RecordedJob> read_job(
   }
   if (!list.provenance) return job;
   for (const proto::Exclusion& exclusion : list.provenance->exclusions()) {
-    if (exclusion.shares_input()) job.holders.push_back(exclusion);
+    if (!exclusion.shares_input()) continue;
+    job.holders.emplace_back(exclusion).set_output_url(
+        relocation.relocate_url(exclusion.output_url()));
   }
   return job;
 }
@@ -237,6 +243,13 @@ Status inherit_options(const std::string& output_url, proto::JobRequest& request
         "the new URL if that output was moved or merged, or without it if no output holds them",
         output_url, url, get_first_output_url(output_url)));
   }
+  return {};
+}
+
+Status inherit_exclude_patterns(const std::string& output_url, proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+  add_patterns(night.job.options.exclude_patterns(),
+               *request.mutable_input_options()->mutable_exclude_patterns());
   return {};
 }
 

@@ -13,6 +13,9 @@ namespace rangesort::client {
 // in "Late files" of docs/input.md.
 Status inherit_options(const std::string& output_url, proto::JobRequest& request);
 
+// As inherit_options, but only adds the exclude patterns.
+Status inherit_exclude_patterns(const std::string& output_url, proto::JobRequest& request);
+
 // As inherit_options, but `request` sorts no file, and its output passes on its own
 // exclusions too. Fails with kReasonAllSorted if each of those is already inherited or has ended.
 Status record_exclusions(const std::string& output_url, proto::JobRequest& request);

@@ -179,18 +179,21 @@ class ExcludedOutputReader {
     output::OutputSources orphans{.output_url = excluded_.outputs[output_index].output_url};
     const bool has_same_input =
         get_first_output_url(orphans.output_url) == get_first_output_url(request_.output_url());
+    const output::Relocation relocation = excluded_.outputs[output_index].relocation;
     if (has_same_input) {
       // A night's late job must not sort the files that the night left to other outputs.
       const std::vector<proto::Exclusion> exclusions = excluded_.outputs[output_index].exclusions;
       for (const proto::Exclusion& exclusion : exclusions) {
-        if (exclusion.shares_input()) RS_RETURN_IF_ERROR(add_holder(exclusion.output_url()));
+        if (exclusion.shares_input())
+          RS_RETURN_IF_ERROR(add_holder(relocation.relocate_url(exclusion.output_url())));
       }
     }
-    const std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
-    for (const proto::SkippedCopy& copy : copies) {
+    std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
+    for (proto::SkippedCopy& copy : copies) {
       if (copy.output_url().empty() ||
           !(has_same_input || input_matcher_.is_selected(copy.file().url())) || is_held(copy))
         continue;
+      copy.set_output_url(relocation.relocate_url(copy.output_url()));
       RS_RETURN_IF_ERROR(add_holder(copy.output_url()));
       // A night that was sorted again has only its first output.
       RS_RETURN_IF_ERROR(add_holder(std::string(get_first_output_url(copy.output_url()))));

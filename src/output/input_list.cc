@@ -166,9 +166,10 @@ void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
 }
 
 std::string serialize_files(const auto& files, const proto::InputOptions& options,
-                            const proto::Provenance* provenance) {
+                            const proto::Provenance* provenance, const std::string& output_url) {
   DocumentWriter writer;
   writer.add_member("format_version", kInputListFormatVersion);
+  writer.add_member("output", encode_bytes(output_url));
   writer.add_member("record_terminator", get_terminator_name(options.record_terminator()));
   writer.add_member("header_bytes", options.header_bytes());
   writer.add_member("header_prefix", encode_bytes(options.header_prefix()));
@@ -232,13 +233,15 @@ Result<proto::DuplicatePolicy> parse_duplicate_policy(std::string_view name) {
 }
 
 std::string serialize_input_list(const InputList& list) {
-  return serialize_files(list.files, list.options, list.provenance ? &*list.provenance : nullptr);
+  return serialize_files(list.files, list.options, list.provenance ? &*list.provenance : nullptr,
+                         list.output_url);
 }
 
 std::string serialize_job_inputs(const proto::JobRecord& job) {
   const proto::PinnedInputs inputs(job);
   return serialize_files(inputs.get_files(), job.request().input_options(),
-                         job.has_provenance() ? &job.provenance() : nullptr);
+                         job.has_provenance() ? &job.provenance() : nullptr,
+                         job.request().output_url());
 }
 
 Result<InputList> parse_input_list(std::string_view content, const FileConsumer& consume_file) {
@@ -312,6 +315,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
     list.provenance = std::move(provenance);
   }
   list.marks_transient_patterns = root.has_member("transient_exclude");
+  list.output_url = root.get_optional("output").get_bytes();
   list.options.set_header_bytes(root.get_optional("header_bytes").get_unsigned());
   if (root.has_member("record_terminator")) {
     const auto terminator = parse_terminator_name(root["record_terminator"].get_string());

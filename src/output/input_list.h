@@ -36,6 +36,7 @@ struct InputList {
   // False if a release up to 1.2 wrote it, whose late jobs could have the patterns of another
   // night.
   bool marks_transient_patterns = true;
+  std::string output_url;  // Where its job published it. Empty up to release 1.2.
 };
 
 // Takes the files of a list as they are parsed, in place of InputList.files.

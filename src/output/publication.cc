@@ -1,4 +1,5 @@
 #include "output/publication.h"
+#include "output/relocation.h"
 
 #include <xxhash.h>
 
@@ -178,6 +179,9 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   proto::JobRequest& request = *job.mutable_request();
   for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
   request.set_output_url(output_url);
+  const Relocation relocation(output_url, inputs);
+  for (std::string& url : *inputs.options.mutable_excluded_output_urls())
+    url = relocation.relocate_url(url);
   *request.mutable_input_options() = std::move(inputs.options);
   request.set_key(manifest->key);
   request.set_record_size(manifest->record_size);

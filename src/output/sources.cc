@@ -62,7 +62,10 @@ class SourceReader {
     const proto::PinnedInputs files(packed.packed_inputs());
     RS_RETURN_IF_ERROR(count_entry(output_url));
     add_origins(output_url, manifest, list, files);
-    if (generation == 0) sources_.exclusions = list_exclusions(manifest, list);
+    if (generation == 0) {
+      sources_.exclusions = list_exclusions(manifest, list);
+      sources_.relocation = Relocation(output_url, list);
+    }
     for (const std::string& pattern : list.options.exclude_patterns()) {
       if (list.marks_transient_patterns &&
           std::ranges::count(list.options.transient_exclude_patterns(), pattern) == 0)

@@ -13,6 +13,7 @@
 #include "base/refusal_list.h"
 #include "base/status.h"
 #include "output/manifest.h"
+#include "output/relocation.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::output {
@@ -27,6 +28,7 @@ struct OutputSources {
   std::set<std::string> earlier_urls;              // The outputs in its own input.
   std::vector<proto::Exclusion> exclusions;        // Its --exclude-sorted.
   std::vector<std::string> lasting_patterns;       // Its --exclude, without the transient patterns.
+  Relocation relocation;  // For the URLs of outputs in `exclusions` and `skipped_copies`.
   bool has_earlier_output = false;
   // Indexes in `files` at which the sources of another job start. Release 1.0 did not compare them.
   std::vector<size_t> group_starts;

@@ -1,6 +1,7 @@
 """A file that a night left to another output under its own URL is not sorted a second time."""
 
 import re
+import shutil
 
 import pytest
 import xxhash
@@ -169,6 +170,7 @@ def convert_input_list_to_release_1_2(nights, day):
     content, count = re.subn(rb'"(transient_exclude|exclusions|skipped_copies)":\s*\[[^]]*\],', b"",
                              nights.storage.read_file(path)[:-20])
     assert count == 3
+    content = re.sub(rb'"output":\s*"[^"]*",', b"", content, count=1)
     checksum = xxhash.xxh3_64_hexdigest(content).encode()
     nights.storage.write_file(path, content + checksum + b'"\n}\n')
 
@@ -197,3 +199,77 @@ def test_deleted_neighbour_of_a_night_of_release_1_2_blocks_no_late_file(nights)
     nights.sort_day(DAYS[2])
     del nights.deliveries[0]
     nights.check_outputs()
+
+
+def relocate_outputs(nights):
+    """Switches to a copy of the storage, with a link to the same input, and keeps the original."""
+    old_root = nights.storage.root
+    nights.storage.root = old_root / "volume"
+    shutil.copytree(old_root / "sorted", nights.storage.root / "sorted")
+    (nights.storage.root / "scans").symlink_to(old_root / "scans")
+
+
+def sort_night_with_late_output(nights, is_of_release_1_2):
+    for name in ("a.dat", "b.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+    if is_of_release_1_2:
+        convert_input_list_to_release_1_2(nights, f"{DAYS[0]}-late-1")
+    nights.deliver_file(DAYS[0], "c.dat")
+
+
+@pytest.mark.parametrize("is_of_release_1_2", [False, True])
+def test_late_output_beside_the_original_hides_no_file_from_the_copy(nights, is_of_release_1_2):
+    sort_night_with_late_output(nights, is_of_release_1_2)
+    old_root = nights.storage.root
+    nights.sort_day(DAYS[0])
+    relocate_outputs(nights)
+    nights.delete_output(f"{DAYS[0]}-late-2")
+    assert (old_root / f"sorted/{DAYS[0]}-late-2").exists()
+    nights.sort_day(DAYS[0])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("is_copy", [False, True], ids=["misfiled", "skipped_copy"])
+def test_original_of_a_night_that_is_sorted_again_hides_no_file_from_the_copy(nights, is_copy):
+    for day, name in ((DAYS[0], "a.dat"), (DAYS[0], "b.dat"), (DAYS[1], "a.dat")):
+        nights.deliver_file(day, name)
+    if is_copy:
+        nights.copy_file(f"{DAYS[0]}/b.dat", f"{DAYS[1]}/b.dat")
+    for day in DAYS[:2]:
+        nights.sort_day(day)
+    relocate_outputs(nights)
+    nights.copy_file(f"{DAYS[0]}/b.dat", f"{DAYS[1]}/b.dat")
+    nights.storage.delete_file(f"scans/{DAYS[0]}/b.dat")
+    nights.delete_output(DAYS[0])
+    nights.sort_day(DAYS[0])
+    nights.check_outputs()
+
+
+def test_late_file_is_sorted_after_the_input_and_the_outputs_are_moved(nights):
+    sort_night_with_urgent_file(nights)
+    nights.deliver_file(DAYS[0], "b.dat")
+    sort_first_night(nights, "urgent")
+    old_root = nights.storage.root
+    nights.storage.root = old_root / "volume"
+    nights.storage.root.mkdir()
+    for name in ("scans", "sorted"):
+        (old_root / name).rename(nights.storage.root / name)
+    for day in DAYS[:2]:
+        nights.deliver_file(day, "c.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_unreadable_original_blocks_no_late_file_of_the_copy(nights):
+    for day in DAYS[:2]:
+        nights.deliver_file(day, "a.dat")
+        nights.sort_day(day)
+    old_root = nights.storage.root
+    relocate_outputs(nights)
+    (old_root / f"sorted/{DAYS[0]}/_manifest.json").write_text("{")
+    nights.deliver_file(DAYS[2], "a.dat")
+    for name, day in (("b.dat", DAYS[2]), ("c.dat", DAYS[1])):
+        nights.deliver_file(DAYS[1], name)
+        nights.sort_day(day)
+        nights.check_outputs()

@@ -113,6 +113,22 @@ def test_exclusion_of_a_failed_repeat_lasts(nights):
     nights.check_outputs()
 
 
+def test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat_until_it_is_ended(nights):
+    nights.sort_day(DAYS[0])
+    replayed = nights.deliver_file(DAYS[0], "replay.dat")
+    nights.sort_day(DAYS[0], "--exclude", "replay*")
+    nights.deliver_file(DAYS[0], "b.dat")
+    del nights.deliveries[2]
+    for day in DAYS[:2]:
+        nights.sort_day(day)
+    nights.check_outputs()
+    end_exclusion(nights)
+    nights.deliveries.append(replayed)
+    nights.deliver_file(DAYS[0], "replay-2.dat")
+    nights.sort_day(DAYS[0])
+    nights.check_outputs()
+
+
 def test_exclusion_of_a_repeat_lasts_if_its_file_arrives_afterwards(nights):
     nights.sort_day(DAYS[0])
     nights.sort_day(DAYS[0], "--exclude", "replay.dat", RANGESORT_NIGHTLY_VERIFY="full")

@@ -55,6 +55,22 @@ def test_failed_first_job_is_cancelled_once_its_only_file_is_given_up(cluster, s
     assert [job["state"] for job in cluster.run_client("status")["jobs"]] == ["cancelled"]
 
 
+@pytest.mark.parametrize("bad_count, expected_state", [(2, "cancelled"), (1, "failed")])
+def test_failed_job_is_cancelled_only_if_all_its_removed_files_were_bad(cluster, storage, bad_count,
+                                                                        expected_state):
+    cluster.start(1)
+    nights = Nights(cluster)
+    for index in range(2):
+        nights.deliver_file(DAY, f"{index}.dat.gz")
+        path = f"scans/{DAY}/{index}.dat.gz"
+        if index < bad_count:
+            storage.write_file(path, storage.read_file(path)[:-200])
+    nights.sort_day(DAY, expected_status=1)
+    storage.delete_directory(f"scans/{DAY}")
+    nights.sort_day(DAY, expected_status=2)
+    assert [job["state"] for job in cluster.run_client("status")["jobs"]] == [expected_state]
+
+
 def test_failed_night_continues_after_the_next_night_has_sorted_a_reordered_copy(cluster):
     nights = Nights(cluster, "--duplicate-files", "skip")
     records = nights.deliver_file(DAY, "a.dat")
@@ -117,3 +133,17 @@ def test_night_stays_incomplete_if_its_removed_file_is_restored_in_part(cluster,
     for record_count in (0, 100):
         storage.write_file(f"scans/{DAY}/b.dat", records[:record_count].tobytes())
         assert "removed_sources" in nights.sort_day(DAY, expected_status=4).stderr
+
+
+def test_prepared_night_accepts_a_new_header_once_its_job_is_cancelled(cluster):
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file(DAY, "a.dat")
+    nights.deliver_file(DAY, "b.dat", b"HDR".ljust(64))
+    job_id = json.loads(nights.sort_day(DAY, "--prepare").stdout)["job_id"]
+    nights.options = ("--header-bytes", 64, "--header-prefix", "HDR")
+    messages = nights.sort_day(DAY, expected_status=2).stderr
+    assert "cancel that job" in messages and "#end-an-exclusion" not in messages
+    cluster.run_client("cancel", job_id)
+    nights.sort_day(DAY)
+    nights.check_outputs()

@@ -4,6 +4,7 @@ from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
 from support.nightly import Nights
+from support.process import wait_until
 
 DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
 
@@ -68,35 +69,6 @@ def test_day_with_only_a_file_that_every_command_excludes_is_not_missed(cluster,
         assert result.returncode == 0
 
 
-@mark_known_bug(135)
-def test_failed_job_is_cancelled_once_its_two_bad_files_are_given_up(cluster, storage):
-    cluster.start(1)
-    nights = Nights(cluster)
-    for name in ("a.dat.gz", "b.dat.gz"):
-        nights.deliver_file(DAY, name)
-        storage.write_file(f"scans/{DAY}/{name}", storage.read_file(f"scans/{DAY}/{name}")[:-200])
-    nights.sort_day(DAY, expected_status=1)
-    storage.delete_directory(f"scans/{DAY}")
-    nights.sort_day(DAY, expected_status=2)
-    [job] = cluster.run_client("status")["jobs"]
-    with expect_bug():
-        assert job["state"] == "cancelled"
-
-
-@mark_known_bug(122)
-def test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat(cluster):
-    cluster.start(1)
-    nights = Nights(cluster)
-    nights.deliver_file(DAY, "a.dat")
-    nights.sort_day(DAY)
-    nights.deliver_file(DAY, "replay.dat")
-    nights.deliveries.pop()
-    nights.sort_day(DAY, "--exclude", "replay.dat")
-    nights.sort_day(DAY, expected_status=(0, 2))
-    with expect_bug():
-        nights.check_outputs()
-
-
 @mark_known_bug(184)
 def test_repeat_of_an_old_night_does_not_sort_a_file_of_an_undated_input_again(cluster, storage):
     cluster.start(1)
@@ -109,3 +81,31 @@ def test_repeat_of_an_old_night_does_not_sort_a_file_of_an_undated_input_again(c
     nights.sort_day(DAY, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
     with expect_bug():
         nights.check_outputs()
+
+
+@mark_known_bug(194)
+def test_timeout_ends_a_verification_without_workers(cluster):
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file(DAY, "a.dat")
+    nights.sort_day(DAY)
+    cluster.workers[0].kill()
+    wait_until(lambda: cluster.list_workers()[0]["state"] == "lost", "the loss of the worker")
+    nightly = nights.start_day(DAY, "--timeout", "1s", RANGESORT_NIGHTLY_ATTEMPTS="1")
+    wait_until(lambda: "no worker is connected" in nightly.log_path.read_text(), "the verification")
+    with expect_bug():
+        wait_until(lambda: not nightly.is_running(), "the exit", timeout_seconds=4)
+
+
+@mark_known_bug(195)
+def test_next_night_reports_a_removed_file_of_the_preceding_night(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster)
+    for day, name in ((DAY, "a.dat"), (DAY, "b.dat"), (NEXT_DAY, "a.dat")):
+        nights.deliver_file(day, name)
+    nights.sort_day(DAY, "--prepare")
+    storage.delete_file(f"scans/{DAY}/b.dat")
+    nights.sort_day(DAY, expected_status=4)
+    result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
+    with expect_bug():
+        assert result.returncode == 4

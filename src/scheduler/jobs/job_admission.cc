@@ -71,16 +71,27 @@ std::string serialize_selection(const proto::JobRequest& request) {
   return options.SerializeAsString();
 }
 
+// Whether `job` has failed because each of its files is malformed.
+bool has_only_malformed_files(const proto::JobRecord& job) {
+  if (job.state() != proto::FAILED ||
+      !proto::has_code(job.error(), proto::ErrorCode::kInputMalformed))
+    return false;
+  std::set<std::string_view> urls = {job.error().path()};
+  for (const proto::BadFile& file : job.error().bad_files()) {
+    if (file.code() == job.error().code()) urls.insert(file.url());
+  }
+  const proto::PinnedInputs inputs(job);
+  return std::ranges::all_of(
+      inputs.get_files(), [&](const proto::InputFile& file) { return urls.contains(file.url()); });
+}
+
 // Whether the submission shows that nothing is left for the stopped `job`. A job with a good file
 // is kept: its mount may be absent, or the file lost, which the job must report.
 bool has_no_work(const proto::JobRecord& job, const Submission& submission) {
   const std::string reason = get_attached_reason(submission.inputs.status());
-  const bool has_only_bad_file = job.state() == proto::FAILED &&
-                                 proto::has_code(job.error(), proto::ErrorCode::kInputMalformed) &&
-                                 proto::PinnedInputs(job).get_count() == 1;
   return proto::is_stopped(job.state()) && !job.commit_decided() && !submission.request.prepare() &&
          std::ranges::equal(job.request().input_urls(), submission.request.input_urls()) &&
-         (job.input_bytes() == 0 || has_only_bad_file) &&
+         (job.input_bytes() == 0 || has_only_malformed_files(job)) &&
          job.provenance().removed_sources().empty() &&
          (reason == kReasonAllSorted || reason == kReasonNoFiles || reason == kReasonNoRecords);
 }
