@@ -1,8 +1,8 @@
 # Bug 93: scratch of the documented size is not enough
 
-State: open
+State: partly fixed
 
-Known issue: With uneven files or small, uneven disks, scratch of 1.02 times the input can end in `scratch_exhausted`. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
+Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
 
 Found by the model tester "datapath" (find 2), on 2b3457f.
 
@@ -16,15 +16,23 @@ A run cannot be divided among workers, and `choose_split_sizes` (`src/partition/
 
 ## Fix
 
-One attempt failed and was undone. If the spare scratch, beyond 1.015 times the input, was less than one run for each worker, the plan took runs of that share. The original script passed, but the model tester "scratch3" found two faults in 6f75ccf:
+If a map has found no space on any worker, although all together have enough for the waiting maps, `MapStage::try_halve_splits` halves the raw splits that fit on none. That repeats down to a 32nd of a full run. The input's record in the log replaces them, so finished maps stay, and only the last few splits cost further indexes.
+
+A split with an earlier result is not halved, since its ranges or its other copies would be lost. Nor is a stream: smaller runs would have other names than those that it has stored.
+
+A first form compared the job's whole input with `sum_scratch_bytes`. Simulator seed 1462 showed that it divided splits while every disk was full. The simulator does not otherwise reach a division, and its check of I6 would reject one.
+
+An earlier attempt was undone. If the spare scratch, beyond 1.015 times the input, was less than one run for each worker, the plan took runs of that share. The original script passed, but the model tester "scratch3" found two faults in 6f75ccf:
 
 - A regression (find 5). Each pair of a map and a range takes 48 bytes of index, which the attempt ignored. With 8 equal workers, 200 MB, `--ranges 1000` and scratch of 1.04 times the input, 320 maps replaced 48. Their indexes took 15 MB instead of 2.3 MB, and the job ended in `scratch_exhausted`, where 1.2 succeeds.
 - The bug remained after `--prepare` (find 3), since a kept plan got no limit on its runs.
 
-Planning again after a shortage was not attempted: it would have to divide splits that are partly stored.
+## Cost
+
+Each round of halving follows at least three failed maps, logs the file list, and has the workers list their runs. The total of `maps` grows, and the event `maps_divided` is new.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_scratch_of_the_documented_size_suffices_on_uneven_disks`. It covers uneven disks, not uneven files.
+`test_scratch_of_the_documented_size_suffices_on_uneven_disks` in `tests/faults/test_scratch_recovery.py` lacked scratch before, with one file, with many, and with `--prepare`. It checks the stable order. The original script passes. `test_scratch_of_the_documented_size_suffices_for_a_stream` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
 
-`test_scratch_of_the_documented_size_suffices_for_many_ranges` in `tests/faults/test_remaining_workers.py` ended with `scratch_exhausted` under the attempt.
+`test_scratch_of_the_documented_size_suffices_for_many_ranges` in `tests/faults/test_remaining_workers.py` ended with `scratch_exhausted` under the earlier attempt.

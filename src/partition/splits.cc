@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/sizes.h"
+#include "base/status.h"
 #include "partition/identity_hash.h"
 #include "proto/input_file.h"
 
@@ -26,6 +27,16 @@ void visit_unplanned_files(const proto::JobRecord& job,
     index = split.first_file_index() + split.file_count();
   }
   for (; index < job.packed_inputs().file_count(); ++index) visit(index);
+}
+
+void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs,
+                  proto::Split& split) {
+  IdentityHash hash(job.run_set_id());
+  for (uint32_t index = 0; index < split.file_count(); ++index) {
+    hash.add_bytes(inputs.get_file(split.first_file_index() + index).url());
+  }
+  split.set_id(hash.add_values({split.offset_bytes(), split.size_bytes(), split.run_record_count()})
+                   .get_hash());
 }
 
 class SplitPlanner {
@@ -64,15 +75,7 @@ class SplitPlanner {
   void end_group() { group_bytes_ = 0; }
 
   std::vector<proto::Split> take_splits() {
-    for (proto::Split& split : splits_) {
-      IdentityHash hash(job_.run_set_id());
-      for (uint32_t index = 0; index < split.file_count(); ++index) {
-        hash.add_bytes(inputs_.get_file(split.first_file_index() + index).url());
-      }
-      split.set_id(
-          hash.add_values({split.offset_bytes(), split.size_bytes(), split.run_record_count()})
-              .get_hash());
-    }
+    for (proto::Split& split : splits_) set_split_id(job_, inputs_, split);
     return std::move(splits_);
   }
 
@@ -168,6 +171,29 @@ std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSi
     planner.add_file(index);
   });
   return planner.take_splits();
+}
+
+std::array<proto::Split, 2> halve_split(const proto::JobRecord& job,
+                                        const proto::PinnedInputs& inputs,
+                                        const proto::Split& split) {
+  std::vector<uint32_t> file_indexes;
+  const Extents extents = get_split_extents(inputs, split, &file_indexes);
+  std::array halves = {split, split};
+  auto& [first, second] = halves;
+  if (extents.size() > 1) {
+    const size_t middle = file_indexes.size() / 2;
+    first.set_file_count(file_indexes[middle - 1] + 1 - split.first_file_index());
+    second.set_first_file_index(file_indexes[middle]);
+    second.set_file_count(split.first_file_index() + split.file_count() - file_indexes[middle]);
+  } else {
+    const uint32_t record_size = job.request().record_size();
+    first.set_size_bytes(extents[0].size_bytes() / record_size / 2 * record_size);
+    RS_CHECK(first.size_bytes() > 0);
+    second.set_offset_bytes(split.offset_bytes() + first.size_bytes());
+    if (split.size_bytes() > 0) second.set_size_bytes(split.size_bytes() - first.size_bytes());
+  }
+  for (proto::Split& half : halves) set_split_id(job, inputs, half);
+  return halves;
 }
 
 std::vector<proto::Split> find_retained_splits(const proto::JobRecord& job,

@@ -1,6 +1,7 @@
 // Divides a job's files into splits, and keeps the splits whose files a new listing still has.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -37,6 +38,12 @@ uint64_t sum_unplanned_bytes(const proto::JobRecord& job);
 // Returns splits for those files. Raw and seekable files are divided into parts of about
 // `target_bytes`, and adjacent small files share a split. Other files have one each.
 std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes);
+
+// Returns two splits with the records of `split` in their order: halves of its files, or of its
+// part of one file. Requires: its files are raw, and it has at least two records.
+std::array<proto::Split, 2> halve_split(const proto::JobRecord& job,
+                                        const proto::PinnedInputs& inputs,
+                                        const proto::Split& split);
 
 // Returns the splits of `job` whose files are in `files` too, with the same sizes, and still
 // adjacent. Their file indexes are those of `files`.

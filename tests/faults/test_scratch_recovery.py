@@ -1,5 +1,6 @@
-"""A job gets back the scratch of a bad stream, and waits for that of its only large worker."""
+"""A job uses scattered scratch and that of a bad stream, and waits for its large worker's."""
 
+import numpy as np
 import pytest
 
 from support.checker import check_output
@@ -71,4 +72,25 @@ def test_job_with_ranges_waits_for_the_disk_of_its_large_worker(cluster):
     large_worker.kill()
     large_worker.start(faults="")
     assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 0
+    check_output(job)
+
+
+@pytest.mark.parametrize("file_count, is_prepared", [(1, False), (1, True), (70, False)])
+def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster, file_count, is_prepared):
+    records = make_random_records(2_000_000 if file_count == 1 else 700_000)
+    for index, part in enumerate(np.array_split(records, file_count)):
+        cluster.storage.write_file(f"input/{index:02}.dat", part.tobytes())
+        if file_count > 1:
+            cluster.storage.write_file(f"input/{index:02}.empty", b"")
+    job = Job(cluster.storage, records, key="0:1")  # Equal keys show the order of the halves.
+    # No run fits on either small disk.
+    weights = (20, 20, 20, 2, 2)
+    for weight in weights:
+        cluster.start(1, "--scratch-limit", int(1.03 * records.size * weight / sum(weights)),
+                      memory="256MiB")
+    if is_prepared:
+        cluster.run_job(job.replace(options=("--prepare",)))
+    status = run_to_end_or_shortage(cluster, job)
+    assert status["state"] == "succeeded", status["error"] or status["blocked_reason"]
+    assert cluster.list_events(status["job_id"], "maps_divided")
     check_output(job)

@@ -1,9 +1,10 @@
 """Open bugs: jobs that fail or wait although their workers have the capacity, and lost runs."""
 
 from support.checker import check_output
+from support.compressors import compress_zstd
 from support.known_bug import expect_bug, mark_known_bug
 from support.process import wait_until
-from support.records import create_job, make_random_records
+from support.records import Job, create_job, make_random_records
 
 KEY = "0:10"
 
@@ -39,14 +40,15 @@ def drain_worker(cluster, worker):
 
 
 @mark_known_bug(93)
-def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
-    job = create_random_job(cluster, 2_000_000, file_count=1)
+def test_scratch_of_the_documented_size_suffices_for_a_stream(cluster):
+    records = make_random_records(500_000)
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
     # No run fits on either small disk.
     weights = (20, 20, 20, 2, 2)
     for weight in weights:
-        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
+        cluster.start(1, "--scratch-limit", int(1.03 * records.size * weight / sum(weights)),
                       memory="256MiB")
-    check_success_without_shortage(cluster, job)
+    check_success_without_shortage(cluster, Job(cluster.storage, records, key=KEY))
 
 
 @mark_known_bug(95)

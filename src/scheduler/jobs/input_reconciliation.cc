@@ -35,12 +35,9 @@ class OmittedNames {
   absl::flat_hash_set<std::string_view> urls_;
 };
 
-void append_input_change(Context& context, const proto::JobRecord& job,
-                         std::vector<proto::InputFile> files, proto::Provenance provenance,
-                         const std::vector<proto::Split>& splits, uint32_t change_count) {
-  const std::string message =
-      fmt::format("input_files={} retained_maps={} dropped_maps={}", files.size(), splits.size(),
-                  job.splits_size() - splits.size());
+void log_input_change(Context& context, const proto::JobRecord& job,
+                      std::vector<proto::InputFile> files, proto::Provenance provenance,
+                      const std::vector<proto::Split>& splits, uint32_t change_count) {
   proto::LogRecord record;
   proto::InputChange& change = *record.mutable_input_change();
   change.mutable_splits()->Add(splits.begin(), splits.end());
@@ -48,6 +45,15 @@ void append_input_change(Context& context, const proto::JobRecord& job,
   *change.mutable_input()->mutable_provenance() = std::move(provenance);
   change.set_input_change_count(change_count);
   context.update_job(job, std::move(record));
+}
+
+void append_input_change(Context& context, const proto::JobRecord& job,
+                         std::vector<proto::InputFile> files, proto::Provenance provenance,
+                         const std::vector<proto::Split>& splits, uint32_t change_count) {
+  const std::string message =
+      fmt::format("input_files={} retained_maps={} dropped_maps={}", files.size(), splits.size(),
+                  job.splits_size() - splits.size());
+  log_input_change(context, job, std::move(files), std::move(provenance), splits, change_count);
   context.record_event(job, "input_reconciled", message);
 }
 
@@ -206,6 +212,23 @@ void reread_files(Context& context, const proto::JobRecord& job,
   }
   append_input_change(context, job, proto::PinnedInputs(job).copy_files(), job.provenance(), splits,
                       job.input_change_count() + 1);
+}
+
+void halve_splits(Context& context, const proto::JobRecord& job,
+                  const std::set<uint64_t>& split_ids) {
+  const proto::PinnedInputs inputs(job);
+  std::vector<proto::Split> splits;
+  for (const proto::Split& split : job.splits()) {
+    if (split_ids.contains(split.id())) {
+      std::ranges::copy(partition::halve_split(job, inputs, split), std::back_inserter(splits));
+    } else {
+      splits.push_back(split);
+    }
+  }
+  log_input_change(context, job, inputs.copy_files(), job.provenance(), splits,
+                   job.input_change_count());
+  context.record_event(job, "maps_divided",
+                       fmt::format("map_count={}: their runs fit on no worker", split_ids.size()));
 }
 
 std::optional<std::string> find_lost_file(const proto::JobRecord& job,

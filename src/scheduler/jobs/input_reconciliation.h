@@ -63,6 +63,10 @@ void omit_files(Context& context, const proto::JobRecord& job,
 void reread_files(Context& context, const proto::JobRecord& job,
                   const std::set<uint32_t>& file_indexes);
 
+// Replaces each of these splits by its halves. Requires: see partition::halve_split.
+void halve_splits(Context& context, const proto::JobRecord& job,
+                  const std::set<uint64_t>& split_ids);
+
 // Returns a missing file that has vanished before the job read all of it, and that `listed_files`
 // does not have under another name.
 std::optional<std::string> find_lost_file(const proto::JobRecord& job,

@@ -17,6 +17,11 @@ using Failure = proto::TaskFailure;
 // placement, so maps compress even where that costs time.
 constexpr uint64_t kScratchHeadroomFactor = 2;
 
+// Bounds the number of runs into which a shortage divides one of the full size.
+constexpr uint64_t kMaxRunDivisor = 32;
+// The stored size of a run beyond that of its records, with room for its index.
+constexpr double kMaxStoredRatio = 1.1;
+
 // Deletes the run sets of jobs that the state lacks, and returns whether there were any. Such a job
 // could be submitted again, so they stay until their space is needed.
 bool try_delete_unknown_runs(ExecutionContext& job) {
@@ -409,6 +414,35 @@ bool MapStage::try_delete_bad_runs() {
   return has_deleted;
 }
 
+// If the workers together have space for the waiting maps, halves the raw splits that fit on none.
+// A split with an earlier result stays, since ranges may depend on its run.
+bool MapStage::try_halve_splits() {
+  const proto::JobRecord& job = job_.job;
+  uint64_t total_free_bytes = 0;
+  uint64_t max_free_bytes = 0;
+  for (const uint64_t free_bytes : list_free_scratch_bytes(job_.cluster, job.plan())) {
+    total_free_bytes += free_bytes;
+    max_free_bytes = std::max(max_free_bytes, free_bytes);
+  }
+  uint64_t waiting_bytes = 0;
+  std::set<uint64_t> split_ids;
+  for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
+    if (!tasks_.needs_required_attempt(index)) continue;
+    const RunCatalog::Entry& entry = catalog_.get_entry(index);
+    waiting_bytes += entry.size_bytes;
+    const uint64_t half_count = entry.size_bytes / job_.layout.get_record_size() / 2;
+    if (!entry.is_size_estimated && !job.mapped_splits().contains(entry.split.id()) &&
+        half_count > entry.split.run_record_count() / kMaxRunDivisor &&
+        kMaxStoredRatio * entry.size_bytes > max_free_bytes) {
+      split_ids.insert(entry.split.id());
+    }
+  }
+  if (split_ids.empty() || total_free_bytes < waiting_bytes) return false;
+  halve_splits(job_.context, job, split_ids);
+  job_.needs_restart = true;
+  return true;
+}
+
 // For a map that has failed on all workers. A new plan for smaller ones needs no wait.
 bool MapStage::try_await_scratch(uint32_t index, const proto::TaskFailure& failure) {
   const std::optional<Instant> start_time = task_states_[index].first_timeout_time;
@@ -465,7 +499,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     if (cause == Failure::INPUT_UNREADABLE) job_.cluster.health.clear_histories(proto::MAP_TASK);
     handle_input_failure(index, failure);
   } else if (cause == Failure::SCRATCH_FULL) {
-    if (try_delete_unknown_runs(job_)) return false;
+    if (job_.needs_restart || try_delete_unknown_runs(job_) || try_halve_splits()) return false;
     job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()), scratch_timer_);
   } else {
     return cause != Failure::SCRATCH_FAILED || !try_await_scratch(index, failure);

@@ -90,6 +90,7 @@ class MapStage final : public Stage {
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
   bool checks_input_if_full(uint32_t index) const;
   bool try_delete_bad_runs();
+  bool try_halve_splits();
   bool is_checking_input() const;
   bool try_await_scratch(uint32_t index, const proto::TaskFailure& failure);
   void check_arena_sizes();

@@ -30,17 +30,27 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
   return worker.hello.arena_bytes() >= plan.slot_bytes() + plan.output_buffer_bytes();
 }
 
+std::vector<uint64_t> list_free_scratch_bytes(const Cluster& cluster, const proto::Plan& plan) {
+  std::map<std::string_view, uint64_t> free_bytes_by_scratch;
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (!is_usable_worker(cluster, worker) || !has_memory_for_plan(worker, plan)) continue;
+    const std::string& shared_id = worker.hello.shared_scratch_id();
+    uint64_t& free_bytes = free_bytes_by_scratch[shared_id.empty() ? worker.get_id() : shared_id];
+    free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
+  }
+  std::vector<uint64_t> sizes;
+  sizes.reserve(free_bytes_by_scratch.size());
+  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sizes.push_back(free_bytes);
+  return sizes;
+}
+
 uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job) {
   const proto::Plan& plan = job.plan();
   uint64_t used_bytes = 0;
-  std::map<std::string_view, uint64_t> free_bytes_by_scratch;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!is_usable_worker(cluster, worker) || !has_memory_for_plan(worker, plan)) continue;
     used_bytes += worker.heartbeat.scratch_used_bytes();
-    const std::string& shared_id = worker.hello.shared_scratch_id();
-    uint64_t& free_bytes = free_bytes_by_scratch[shared_id.empty() ? worker.get_id() : shared_id];
-    free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
   }
   uint64_t other_bytes = 0;
   for (const proto::JobRecord& other : context.get_state().jobs()) {
@@ -50,7 +60,7 @@ uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
   // job's.
   uint64_t sum = std::max(used_bytes - std::min(used_bytes, other_bytes),
                           std::min(used_bytes, job.shuffle_bytes()));
-  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sum += free_bytes;
+  for (const uint64_t free_bytes : list_free_scratch_bytes(cluster, plan)) sum += free_bytes;
   return sum;
 }
 

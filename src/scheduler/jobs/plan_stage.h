@@ -16,6 +16,9 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(
 
 bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 
+// Has one entry for each usable worker with the memory for `plan`, or for those that share a disk.
+std::vector<uint64_t> list_free_scratch_bytes(const Cluster& cluster, const proto::Plan& plan);
+
 // Returns the scratch space that `job` can use on the workers that have the memory for its plan.
 // Runs of released jobs count as free: a job is planned before the workers have deleted them.
 uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
