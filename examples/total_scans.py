@@ -20,14 +20,15 @@ import rangesort
 
 # Text that neither needs CSV quoting nor is a formula in a spreadsheet.
 PLAIN_TEXT = re.compile(rb"(?!0[xX])[0-9A-Za-z][0-9A-Za-z :_./-]*")
+# NumPy removes final NUL bytes. Several of them before a space are more likely a binary number.
+PADDED_TEXT = re.compile(rb"([ -~]*[!-~])\0? +")
 
 
 def remove_padding(parcel_id: bytes | int) -> bytes | int:
-    """Depots may pad one text with spaces, NUL bytes, or both in that order."""
+    """Depots may pad one text with spaces, NUL bytes or both."""
     if isinstance(parcel_id, int):
         return parcel_id
-    text = parcel_id.rstrip(b" ")  # NumPy has removed the final NUL bytes.
-    return text if PLAIN_TEXT.fullmatch(text) else parcel_id
+    return match[1] if (match := PADDED_TEXT.fullmatch(parcel_id)) else parcel_id
 
 
 def count_scans(output: rangesort.SortedOutput,

@@ -33,7 +33,7 @@ The model tester "readers" found two more regressions:
 
 The model tester "merges" (find 1) showed that the exemption for an accepted job sorted a file into two nights: a preparation has the same marker, and its publishing command lists the input again. Only the coordinator can tell the two apart, so the client now sends its refusal with the request, as `listing_refusal`. The coordinator takes it for the result of the listing. Such a request still attaches to a queued or running job, but creates or continues none.
 
-The model tester "clients3" (find 7, on 6491d93) showed that a POSIX glob missed a night that committed during the listing: the output did not exist yet, and its staging directory no longer did. Python now lists the staging directories first. The program reads the directory a second time if a hidden entry has vanished. Both tests of `tests/faults/test_glob_during_commit.py` failed before. By reading, the program can still miss both names if the whole commit falls between two `getdents` calls of a large directory.
+The model tester "clients3" (find 7, on 6491d93) showed that a POSIX glob missed a night that committed during the listing: the output did not exist yet, and its staging directory no longer did. Python now lists the staging directories first. The program reads the directory a second time if a hidden entry has vanished. Both tests of `tests/faults/test_glob_during_commit.py` failed before. The model tester "paths3" (find 7) then made it miss both names between two `getdents` calls of a large directory. So it also reads again if the directory's modification time has changed, which costs two `stat` calls for each listed directory. `test_program_lists_again_if_the_directory_changes` failed before.
 
 ## Cost
 

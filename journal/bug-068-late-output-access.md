@@ -20,7 +20,7 @@ The model tester "proof" found that the first version refused every late job bel
 
 The model tester "patterns" (find 6) found that a late job still failed there once the first output had another mode. If only the mode differs, it is now applied after the files are created, so they inherit the group.
 
-The model tester "operator3" (find 11, on 6491d93) showed that it also failed there if root had restored the first output. Root needs no rule of its own, so that owner now counts as equal. `test_late_output_inherits_the_group_of_a_first_output_that_root_restored` failed before.
+The model tester "operator3" (find 11, on 6491d93) showed that it also failed there if root had restored the first output. A rule for root alone missed other owners, as the model tester "paths3" (find 5) showed. Where the user can only inherit the group, the first output's owner now gets no rule of its own. Each case of `test_late_output_inherits_the_group_of_a_restored_first_output` failed before its change.
 
 ## Cost
 

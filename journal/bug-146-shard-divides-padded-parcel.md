@@ -24,7 +24,7 @@ The model tester "readers" (find 7) showed that a blank id was exempt. It is now
 
 The model tester "clients2" (find 10, on e733443) divided an id that has spaces and then a NUL byte, as `snprintf` writes it. A boundary now steps back over every mixture of the two paddings. `test_shard_does_not_divide_a_parcel_with_spaces_and_then_nul_bytes` failed before.
 
-The model tester "clients3" (find 5, on 6491d93) showed that `--key` missed such an id, and that `examples/total_scans.py` wrote a row for each padding. Each padding byte is now a part of the key pattern, with two alternatives, and the example removes final spaces from a text id. Removing any mixture there failed an existing test, whose ids end with a binary counter. `test_key_matches_every_mixture_of_paddings` and `test_example_writes_one_row_for_a_parcel_with_several_paddings` failed before.
+The model tester "clients3" (find 5, on 6491d93) showed that `--key` missed such an id, and that `examples/total_scans.py` wrote a row for each padding. Each padding byte is now a part of the key pattern, with two alternatives, and the example removes final spaces from a text id. Removing any mixture there failed an existing test, whose ids end with a binary counter. The model tester "paths3" (find 8) added ids with punctuation, and one NUL byte before the spaces. `test_key_matches_every_mixture_of_paddings` and `test_example_writes_one_row_for_a_parcel_with_several_paddings` failed before.
 
 ## Cost
 

@@ -14,11 +14,13 @@ A gateway answered one request of the commit with its maintenance page. `submit`
 
 ## Fix
 
-One rule in the retry loop covers every request for an object, in the Python reader too. A reply with status 200 is the store's if it has `x-amz-request-id`, or else an ETag and no HTML. Any other is retried like an outage. A DELETE needs no ETag. The check for ranges is gone.
+One rule in the retry loop covers every request for an object, in the Python reader too. A successful reply is the store's if it has `x-amz-request-id`, or else an ETag and no HTML. Any other is retried like an outage. A DELETE needs no ETag. The check for ranges is gone.
 
 Requiring the request id was rejected, since some stores send none. A page that has an ETag and another content type still passes; reading each file back would not help, because the page can answer that request too.
 
 The model tester "paths3" (find 1) showed that the first version also required an ETag of the reply about a bucket's versioning, so no job started on a store without request ids. `test_store_without_request_ids_serves_a_job` failed on it.
+
+Its find 4 was a page with status 206, 202 or 204. The rule now covers every status of success; the test's cases with 206 failed before.
 
 ## Cost
 

@@ -151,10 +151,9 @@ class S3Directory:
                 if entry["Size"] > 0 or not entry["Key"].endswith("/")]
 
     def _check_object_reply(self, path: str, reply: dict[str, Any]) -> None:
-        """Raises TransientError for a gateway's own page with status 200."""
+        """Raises TransientError for a gateway's own page."""
         _replying_endpoint_urls.add(self._client.meta.endpoint_url)
-        metadata = reply["ResponseMetadata"]
-        if (metadata["HTTPStatusCode"] == 200 and "x-amz-request-id" not in metadata["HTTPHeaders"]
+        if ("x-amz-request-id" not in reply["ResponseMetadata"]["HTTPHeaders"]
                 and ("ETag" not in reply or reply.get("ContentType", "").startswith("text/html"))):
             raise TransientError(f"url={self.url}/{path}: the reply has no request id, and HTML "
                                  "or no ETag, as from a gateway")

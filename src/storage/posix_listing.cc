@@ -80,6 +80,13 @@ Result<struct stat> read_attributes(const std::string& path) {
              : make_errno_error(errno, "stat", path);
 }
 
+// Returns seconds and nanoseconds, or zeros for an error, which the listing then reports.
+std::pair<int64_t, int64_t> read_modification_time(const std::string& path) {
+  struct stat attributes {};
+  if (stat_uncached(path, attributes) != 0) return {};
+  return {attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec};
+}
+
 DirectoryEntry make_entry(std::string path, const Result<struct stat>& result) {
   if (Status status = classify_io_status({"lstat", path}, result.status()); !status.ok()) {
     Status error = explain_by_absent_mount(path, std::move(status));
@@ -133,7 +140,9 @@ Result<std::vector<DirectoryEntry>> read_directory_entries(
   RS_ASSIGN_OR_RETURN(const std::string real_path, normalize_url(path));
   std::vector<DirectoryEntry> entries;
   // An entry that vanishes may have been renamed or superseded, so the directory is read again.
-  // A hidden one, such as the staging directory of a new output, causes only the second read.
+  // A hidden one, or any other change, causes only the second read: the first may have neither a
+  // new output nor its staging directory.
+  const std::pair<int64_t, int64_t> first_time = read_modification_time(path);
   for (int read_count = 0; read_count < kMaxDirectoryReadCount; ++read_count) {
     absl::flat_hash_set<std::string> visited_names;
     for (const DirectoryEntry& entry : entries) visited_names.insert(get_base_name(entry.file.url));
@@ -154,7 +163,7 @@ Result<std::vector<DirectoryEntry>> read_directory_entries(
       RS_RETURN_IF_ERROR(
           add_entries(path, absl::MakeSpan(names).subspan(offset, kEntriesPerBatch), entries));
     }
-    bool is_complete = true;
+    bool is_complete = read_count > 0 || read_modification_time(path) == first_time;
     std::erase_if(entries, [&](const DirectoryEntry& entry) {
       if (!absl::IsNotFound(entry.error)) return false;
       is_complete = is_complete && read_count > 0 && is_hidden(get_base_name(entry.file.url));

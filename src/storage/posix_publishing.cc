@@ -64,8 +64,11 @@ Result<std::optional<OutputRules>> find_output_rules(const std::string& output_p
   if (absl::IsNotFound(rules.status()) && first_path != output_path && !first_path.ends_with('/')) {
     RS_ASSIGN_OR_RETURN(const AccessRules inherited, read_access_rules(assembly_path));
     rules = read_access_rules(first_path);
-    // Root has access without being the owner.
-    if (rules.ok() && rules->owner == 0) rules->owner = inherited.owner;
+    // An ACL for another owner would take a group that the user can only inherit.
+    if (rules.ok() && rules->group == inherited.group &&
+        absl::IsInvalidArgument(make_replacement_rules(first_path).status())) {
+      rules->owner = inherited.owner;
+    }
     // A mount may choose the owner, and a setgid parent a group of which the user is no member.
     if (rules.ok() && rules->owner == inherited.owner && rules->group == inherited.group) {
       affects_files = rules->attributes != inherited.attributes;

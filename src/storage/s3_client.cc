@@ -96,13 +96,12 @@ bool is_gateway_404(const S3Response& response) {
          response.http.get_header("x-amz-request-id").empty();
 }
 
-// A gateway may answer any request with its own page and status 200. A store's reply to a request
-// for an object has a request id, or else an ETag and no HTML.
+// A gateway may answer any request with its own page and a status of success. A store's reply to a
+// request for an object has a request id, or else an ETag and no HTML.
 bool is_gateway_page(const S3Request& request, const HttpClientResponse& response) {
-  if (request.addresses_bucket) return false;
-  if (response.status_code != 200 || !response.get_header("x-amz-request-id").empty()) return false;
+  if (request.addresses_bucket || !response.get_header("x-amz-request-id").empty()) return false;
   const bool has_html = response.get_header("content-type").starts_with("text/html") &&
-                        response.get_header("content-length") != "0";
+                        response.status_code != 204 && response.get_header("content-length") != "0";
   return has_html || (request.http.method != "DELETE" && response.get_header("etag").empty());
 }
 

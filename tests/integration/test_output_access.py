@@ -149,7 +149,8 @@ def test_late_output_below_a_setgid_parent_gets_a_restricted_mode(cluster, mode)
 
 
 @needs_root
-def test_late_output_inherits_the_group_of_a_first_output_that_root_restored(cluster):
+@pytest.mark.parametrize("owner", [0, ANALYST_ID])
+def test_late_output_inherits_the_group_of_a_restored_first_output(cluster, owner):
     root = create_directory(cluster.storage.root / "sorted", mode=0o2755, owner=SERVICE_ID,
                             group=BILLING_GROUP_ID)
     use_service_user(cluster)
@@ -158,7 +159,7 @@ def test_late_output_inherits_the_group_of_a_first_output_that_root_restored(clu
     for name in ("a.dat", "b.dat"):
         nights.deliver_file(day, name)
         nights.sort_day(day)
-        os.chown(root / day, 0, -1)
+        os.chown(root / day, owner, -1)
     assert {path.stat().st_gid for path in root.glob("2027*-late-1/*")} == {BILLING_GROUP_ID}
 
 

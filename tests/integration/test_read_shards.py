@@ -89,10 +89,11 @@ def test_key_matches_every_mixture_of_paddings(cluster, key):
 
 def test_example_writes_one_row_for_a_parcel_with_several_paddings(cluster, tmp_path):
     ids = [b"JD1".ljust(20), b"JD1".ljust(20, b"\0"), b"JD1 ".ljust(20, b"\0"),
-           b"\1".ljust(20)]
+           b"\1".ljust(20), b"JD1\0".ljust(20), b"K#".ljust(20), b"K#".ljust(20, b"\0")]
     job = publish_records(cluster, make_id_records(ids, 1), 1)
     assert run_example(cluster, job, tmp_path / "totals.csv", 2).returncode == 0
-    assert (tmp_path / "totals.csv").read_text().split()[1:] == [f"0x{ids[3].hex()},1", "JD1,3"]
+    assert (tmp_path / "totals.csv").read_text().split()[1:] == [
+        f"0x{ids[3].hex()},1", "JD1,4", "0x4b23,2"]
 
 
 def test_value_between_two_paddings_is_in_one_shard(cluster):

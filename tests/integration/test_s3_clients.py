@@ -231,8 +231,8 @@ def test_python_repeats_a_listing_that_ends_early(output_url, proxy):
     assert rule.match_count == 1
 
 
-def make_page_action(headers):
-    return lambda request: request.send_reply(Reply(200, b"<html></html>", headers))
+def make_page_action(headers, status=200):
+    return lambda request: request.send_reply(Reply(status, b"<html></html>", headers))
 
 
 @pytest.mark.parametrize("headers", [{}, {"etag": '"page"', "content-type": "text/html"}])
@@ -249,8 +249,9 @@ def test_page_of_a_gateway_in_place_of_a_file_is_retried(cluster, output_url, pr
 
 @pytest.mark.parametrize("pattern", [r"^GET \S*/_checksums-", r"^PUT \S*/_checksums-",
                                      r"^PUT \S*/_inputs", r"^PUT \S*/_manifest\.json"])
-def test_page_of_a_gateway_confirms_no_file_of_the_commit(cluster, minio_server, pattern):
-    rule = insert_s3_proxy(cluster, minio_server).add_rule(pattern, [make_page_action({})])
+@pytest.mark.parametrize("status", [200, 206])
+def test_page_of_a_gateway_confirms_no_file_of_the_commit(cluster, minio_server, pattern, status):
+    rule = insert_s3_proxy(cluster, minio_server).add_rule(pattern, [make_page_action({}, status)])
     job = publish_records(cluster, make_records(RECORD_COUNT))
     assert rule.match_count == 1
     cluster.run_command("verify", get_output_url(job))
