@@ -26,13 +26,15 @@ No read can show damage that follows it, or that a cache of the storage hides. R
 
 ## Cost
 
-One more read of the stored output, with its decompression and hashing: a HEAD and one GET for each 32 MiB of a range, or for each half of a task's memory if it is compressed. It does not overlap the reduces. Simulated jobs take 20% longer without a fault, and 75% with a slow store. The cost model of the projection leaves it out, like the measurements that calibrate it.
+One more read of the stored output, with its decompression and hashing: a HEAD and one GET for each 32 MiB of a range, or for each half of a task's memory if it is compressed. It does not overlap the reduces. Simulated jobs take 20% longer without a fault, and 75% with a slow store. The [projection](projection.md) charges it.
 
 An undecided commit now needs a worker. On MinIO, a corrupt range is revoked after 90 s. The protocol has a new task.
 
-Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too.
+Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too; in those four, the read may take 5% more than its bytes need.
 
 That tester found two more costs, which remain. A draining worker takes no task, so it does not read its last range back (`tests/known_bugs/test_known_drained_verifier.py`). Once, a disk that was absent from its file server for 10 s made an intact range count as damaged; that has no test.
+
+The read at first counted as no progress: `progress` was 1 throughout, the deadline warning came late, and a long read fired `RangesortJobStalled` (model tester "operator3"). It is now the last 15% of the progress, with an estimate from its own speed, and the second read of the input is 1%. The first three tests of `tests/integration/test_status_accuracy.py` failed before that.
 
 ## Tests
 

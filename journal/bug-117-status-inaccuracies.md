@@ -1,8 +1,6 @@
 # Bug 117: the status drops advice and warnings, misestimates, and misses lost workers
 
-State: open
-
-Known issue: The status can drop its deadline warning or its advice for an omitted file, estimates too early a finish just after a coordinator restart, and misses workers that a stopped job lost. Check `omitted_files`, `deadline` and `rangesort workers` directly.
+State: fixed
 
 Found by the model tester "status" (finds 2 to 6), on 2b3457f.
 
@@ -12,12 +10,27 @@ A late job for another file removed the advice to repair an omitted one. A suspe
 
 ## Cause
 
-`JobRegistry::record_late_output` does not check which files the late job sorted. `fill_queued_status` (`src/scheduler/jobs/job_statistics.cc`) ignores the job's own speed. `ProgressEstimator` probably counts the results of reconnecting workers as progress of that instant. Only the running job is told of a lost worker.
+`JobRegistry::record_late_output` did not check which files the late job left out. A job's speed was known only to its execution, and results that reconnecting workers brought counted as progress of that instant. Only the running job was told of a lost worker, or of the end of an attempt.
 
 ## Fix
 
-Not attempted yet.
+- A late job is not recorded as the successor of a job one of whose bad files it omits too.
+- The counters in the log hold the job's time at its last known speed. The deadline warning uses it while the job is suspended, and after a restart. A finish time still needs samples of the present execution.
+- A blocked or queued job without a speed is judged by the latest succeeded job of at least half its size. Without one, nothing is known, and the warning comes at the deadline.
+- The samples restart when a worker joins or lists its runs, and 0.8 s after an attempt is adopted, when a heartbeat has brought its progress.
+- Every planned job that is not released counts a lost worker, except one of `sort`, which ends its own workers. `maps.completed` counts finished maps also after a loss, as for a running job; the manual now says so.
+- The end of a stopped job adds its idle time to `stopped_seconds`.
+- An aborted attempt whose result is kept is shown as completed.
+- The page's default is the job that ended last.
+
+Rejected: a speed from the job's progress and phase times, which needs no new state. It includes stalls, so a job that had been blocked for an hour would warn falsely.
+
+The estimate still needs tasks that report their progress. If all tasks jump from 0 to 1 together, the first wave looks instantaneous, and the estimate is early until the third.
+
+## Cost
+
+The state gains an optional field. A lost worker costs two log records for each retained job.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_prepared_job_counts_a_lost_worker`. It covers only the lost worker of a prepared job.
+`tests/integration/test_status_accuracy.py` has a test for each part, which also checks the page in Chromium. Each failed before the fix on its assertion; after the restart, the estimate was 1.9 s for at least 29 s of work. The report has no scripts.

@@ -15,7 +15,7 @@ The options were compared by reasoning, and the chosen one on the synthetic trac
 | Drop every gap above 2 s | A store that fails nine seconds in ten then looks healthy: 60 s left instead of 600. |
 | **The last 25% of progress, without its longest step** | Chosen. One stall costs nothing, repeated ones count, and added workers show within a quarter of the job. |
 
-With two stalls in one window the second counts, so the estimate is late until it leaves the window. A new coordinator has no samples, and no estimate until the job has advanced by 1%.
+With two stalls in one window the second counts, so the estimate is late until it leaves the window. A new coordinator has no samples, and no estimate until the job has advanced by 1%. [Bug 117](bug-117-status-inaccuracies.md) changed the deadline warning for that time, and for suspended jobs.
 
 The displayed speed is separate: the progress of the last 5 s, so it is 0 during a stall.
 

@@ -175,6 +175,7 @@ void apply_counters(const JobCounters& counters, JobRecord& job) {
   }
   job.set_lost_worker_count(counters.lost_worker_count());
   job.set_reexecuted_bytes(counters.reexecuted_bytes());
+  job.set_estimated_total_ms(counters.estimated_total_ms());
   *job.mutable_phase_ms() = counters.phase_ms();
   *job.mutable_task_seconds() = counters.task_seconds();
 }

@@ -108,12 +108,16 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
   end_attempt(worker, identity.attempt_id(), &result);
   delete_dropped_runs(context_, cluster_.workers, worker.index, result);
   if (identity.kind() == proto::MAP_TASK && !result.has_failure()) keep_late_result(result);
+  if (identity.kind() == proto::MAP_TASK && !result.has_failure() &&
+      !is_executing(identity.job_id())) {
+    mark_completed(worker, identity);
+  }
   if (identity.kind() != proto::REDUCE_TASK) return;
   registry_.get_cleanup().repeat_cleanup(identity.job_id());
   if (result.has_failure()) return;
-  if (registry_.try_accept_reduce_result(result) && execution_ &&
-      execution_->get_job().job_id() == identity.job_id()) {
-    execution_->handle_range_accepted(identity.index());
+  if (registry_.try_accept_reduce_result(result)) {
+    mark_completed(worker, identity);
+    if (is_executing(identity.job_id())) execution_->handle_range_accepted(identity.index());
   }
   context_.run_when_durable([this, session_id = worker.session_id, id = identity.attempt_id()] {
     if (cluster_.workers.find_by_session(session_id) == nullptr) return;
@@ -131,6 +135,25 @@ void Dispatcher::keep_late_result(const proto::TaskResult& result) {
     const proto::JobRecord* job = proto::find_job(context_.get_state(), entry.first);
     return job == nullptr || job->released();
   });
+}
+
+void Dispatcher::mark_completed(const Worker& worker, const proto::Attempt& identity) {
+  if (find_details(identity.job_id()) == nullptr) return;
+  mark_attempt_completed(worker.get_id(), identity, get_or_add_details(identity.job_id()));
+}
+
+// A job that has run may have runs on the worker. A command that runs its own workers ends them.
+void Dispatcher::report_lost_worker(const std::string& message) {
+  report_worker_event("worker_lost", message);
+  if (execution_) execution_->record_lost_worker();
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    if (job.released() || !job.has_plan() || job.request().stops_with_client() ||
+        is_executing(job.job_id())) {
+      continue;
+    }
+    context_.record_event(job, "worker_lost", message);
+    record_lost_worker(context_, job);
+  }
 }
 
 void Dispatcher::end_attempt(Worker& worker, const std::string& attempt_id,
@@ -190,10 +213,10 @@ void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
   ++cluster_.capacity_version;
   if (execution_) execution_->handle_worker_disconnected(worker);
   if (is_reconnecting) return;
-  report_worker_event(
-      worker.is_drained() ? "worker_drained" : "worker_lost",
-      fmt::format("worker_id={} address={}: {}", worker.get_id(), worker.hello.address(), reason));
-  if (execution_ && !worker.is_drained()) execution_->record_lost_worker();
+  const std::string message =
+      fmt::format("worker_id={} address={}: {}", worker.get_id(), worker.hello.address(), reason);
+  if (worker.is_drained()) return report_worker_event("worker_drained", message);
+  report_lost_worker(message);
 }
 
 void Dispatcher::handle_session_closed(SessionId session_id) {
@@ -229,9 +252,7 @@ void Dispatcher::handle_tick() {
   }
   cluster_.workers.send_pings();
   for (const std::string& worker_id : cluster_.workers.take_overdue_worker_ids()) {
-    report_worker_event("worker_lost",
-                        fmt::format("worker_id={}: it did not reconnect", worker_id));
-    if (execution_) execution_->record_lost_worker();
+    report_lost_worker(fmt::format("worker_id={}: it did not reconnect", worker_id));
   }
   for (const Worker& worker : cluster_.workers.get_workers()) {
     if (worker.is_connected()) check_session(cluster_.workers.get_worker(worker.index));

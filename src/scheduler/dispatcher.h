@@ -53,6 +53,11 @@ class Dispatcher {
   void handle_hello(SessionId session_id, const proto::Hello& hello);
   void handle_result(Worker& worker, const proto::TaskResult& result);
   void keep_late_result(const proto::TaskResult& result);
+  bool is_executing(const std::string& job_id) const {
+    return execution_ && execution_->get_job().job_id() == job_id;
+  }
+  void mark_completed(const Worker& worker, const proto::Attempt& identity);
+  void report_lost_worker(const std::string& message);
   void end_attempt(Worker& worker, const std::string& attempt_id, const proto::TaskResult* result);
   void handle_health_changed(const WorkerHealth::Change& change);
   void check_session(Worker& worker);

@@ -46,7 +46,7 @@ class Scheduler::Implementation {
     if (execution != nullptr && &execution->get_job() == &job) {
       execution->fill_status(status);
     } else if (execution != nullptr && job.state() == proto::QUEUED) {
-      execution->get_statistics().fill_queued_status(status);
+      execution->get_statistics().fill_queued_status(job, status);
     }
     registry.fill_pending_end(job, status);
     return status;

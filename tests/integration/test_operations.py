@@ -60,7 +60,7 @@ def test_failed_job_shows_its_progress_and_its_time_excludes_the_repair(cluster)
     gated.add_workers(2, faults="output.create=enospc@3+")
     gated.run_to_failure()
     failure_time = time.monotonic()
-    assert 0.45 < cluster.get_status(gated.job_id)["progress"] < 1
+    assert 0.385 < cluster.get_status(gated.job_id)["progress"] < 1
     listing = cluster.run_command(
         "status", environment={"RANGESORT_COORDINATOR": cluster.coordinator_addresses[0]}).stdout
     assert listing.split()[-1] == b"output_unwritable"

@@ -61,14 +61,3 @@ def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
     assert old_worker.wait_for_exit() == 0
     with expect_bug():
         assert len(new_worker.list_run_files()) == run_count > 0
-
-
-@mark_known_bug(117)
-def test_prepared_job_counts_a_lost_worker(cluster):
-    [worker] = cluster.start(1)
-    job_id = prepare_job(cluster, create_random_job(cluster, 10_000))["job_id"]
-    worker.destroy()
-    wait_until(lambda: cluster.get_worker_status(worker)["state"] == "lost", "the worker is lost")
-    status = cluster.get_status(job_id)
-    with expect_bug():
-        assert status["workers"]["lost"] == 1

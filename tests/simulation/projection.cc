@@ -13,6 +13,7 @@
 #include "cost_model_worker.h"
 #include "projection_scenarios.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/status_builder.h"
 #include "scheduler/scheduler.h"
 
 namespace rangesort::simulation {
@@ -46,7 +47,10 @@ class Projection {
     size_t death_count = 0;
     size_t holder_loss_count = 0;
     const auto is_fault_due = [&](const std::vector<double>& progress, size_t& count) {
-      const bool is_due = count < progress.size() && status.progress() >= progress[count];
+      // The fractions are those of the job before its read-back.
+      const bool is_due =
+          count < progress.size() &&
+          status.progress() >= progress[count] * (1 - scheduler::kVerificationShare);
       count += is_due ? 1 : 0;
       return is_due;
     };

@@ -16,8 +16,11 @@ function getRequestedJobId() {
   return location.hash.slice(1);
 }
 
+// A job that was prepared or resumed may end after one that was submitted later.
 function findCurrentJob(jobs) {
-  return jobs.find((job) => job.state === 'running') ?? jobs.at(-1);
+  const getEndMs = (job) => Date.parse(job.submit_time) + 1000 * (job.elapsed_seconds + job.stopped_seconds);
+  return jobs.find((job) => job.state === 'running') ?? jobs.findLast(isUnfinished) ??
+    jobs.reduce((last, job) => getEndMs(job) >= getEndMs(last) ? job : last, jobs[0]);
 }
 
 // Returns undefined if there is no job, or if the requested one is unknown.

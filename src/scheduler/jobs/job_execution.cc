@@ -216,6 +216,7 @@ bool JobExecution::try_adopt_attempt(Attempt& attempt) {
 }
 
 void JobExecution::handle_worker_joined(Worker& worker) {
+  job_.statistics.restart_estimate();  // Its results and its inventory may hold earlier work.
   if (maps_) maps_->handle_worker_joined(worker);
 }
 
@@ -254,6 +255,7 @@ void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskR
 
 void JobExecution::handle_worker_message(const Worker& worker,
                                          const proto::WorkerMessage& message) {
+  if (maps_ && maps_->is_awaiting_runs()) job_.statistics.restart_estimate();
   if (maps_ && !job_.needs_restart) return maps_->handle_worker_message(worker, message);
   const proto::TaskResult& result = message.result();
   if (job_.is_map_attempt(result.attempt()) && !result.has_failure())
@@ -273,12 +275,14 @@ bool JobExecution::needs_worker(const Worker& worker) const {
 }
 
 double JobExecution::compute_progress() {
-  return compute_job_progress(job_.job,
-                              maps_ ? std::optional(maps_->compute_progress()) : std::nullopt,
-                              rebalancing_    ? rebalancing_->get_progress()
-                              : pending_seal_ ? 1
-                                              : 0,
-                              reduces_ ? reduces_->get_tasks().sum_progress() : 0);
+  StageProgress stages;
+  if (maps_) stages.mapped_fraction = maps_->compute_progress();
+  if (second_read_) stages.reread_fraction = second_read_->compute_progress();
+  if (changed_file_indexes_) stages.reread_fraction = 1;
+  if (pending_seal_) stages.rebalanced_fraction = rebalancing_ ? rebalancing_->get_progress() : 1;
+  if (reduces_) stages.running_reduce_count = reduces_->get_tasks().sum_progress();
+  stages.verified_range_count = commit_.count_verified_ranges();
+  return compute_job_progress(job_.job, stages);
 }
 
 void JobExecution::fill_status(proto::JobStatus& status) {

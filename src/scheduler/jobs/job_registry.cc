@@ -100,13 +100,16 @@ void JobRegistry::start_job(const proto::JobRecord& job) {
                         fmt::format("epoch={}", context_.get_options().epoch));
 }
 
+int64_t JobRegistry::compute_stopped_ms(const proto::JobRecord& job) const {
+  return job.stopped_ms() +
+         std::max<int64_t>(convert_to_unix_ms(context_.get_now()) - job.end_unix_ms(), 0);
+}
+
 void JobRegistry::queue_job(const proto::JobRecord& job) {
   proto::StateChange change;
   change.set_state(proto::QUEUED);
   if (proto::is_stopped(job.state())) {
-    change.set_stopped_ms(
-        job.stopped_ms() +
-        std::max<int64_t>(convert_to_unix_ms(context_.get_now()) - job.end_unix_ms(), 0));
+    change.set_stopped_ms(compute_stopped_ms(job));
     context_.record_event(job, LifecycleEvent::kResumed, "submitted again");
   }
   set_job_state(job, std::move(change));
@@ -124,6 +127,7 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
   proto::StateChange change;
   change.set_state(state);
   change.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
+  if (proto::is_stopped(job.state())) change.set_stopped_ms(compute_stopped_ms(job));
   if (error) {
     record_end_event(job,
                      state == proto::FAILED ? LifecycleEvent::kFailed : LifecycleEvent::kCancelled,
@@ -136,7 +140,7 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
     record_end_event(job, event, fmt::format("output={}", job.request().output_url()));
   }
   set_job_state(job, std::move(change));
-  if (state == proto::SUCCEEDED) record_late_output(job.request());
+  if (state == proto::SUCCEEDED) record_late_output(job);
   if (job.released()) release_job(job);
 }
 
@@ -169,14 +173,21 @@ void JobRegistry::fill_pending_end(const proto::JobRecord& job, proto::JobStatus
   status.set_blocked_reason(reason);
 }
 
-void JobRegistry::record_late_output(const proto::JobRequest& request) {
+void JobRegistry::record_late_output(const proto::JobRecord& late_job) {
+  const proto::JobRequest& request = late_job.request();
+  std::set<std::string_view> omitted_urls;
+  for (const proto::BadFile& file : late_job.provenance().bad_files()) {
+    omitted_urls.insert(file.url());
+  }
+  const auto is_omitted = [&](const std::string& url) { return omitted_urls.contains(url); };
   const auto& excluded_urls = request.input_options().excluded_output_urls();
   const uint64_t urls_hash = proto::hash_input_urls(request);
   for (const proto::JobRecord& job : context_.get_state().jobs()) {
     const std::string& url = job.request().output_url();
     if (job.state() == proto::SUCCEEDED && url != request.output_url() &&
         std::ranges::count(excluded_urls, get_first_output_url(url)) > 0 &&
-        proto::hash_input_urls(job) == urls_hash) {
+        proto::hash_input_urls(job) == urls_hash &&
+        std::ranges::none_of(job.provenance().bad_files(), is_omitted, &proto::BadFile::url)) {
       proto::LogRecord record;
       record.set_late_output_url(request.output_url());
       context_.update_job(job, std::move(record));

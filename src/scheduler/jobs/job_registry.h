@@ -66,8 +66,10 @@ class JobRegistry {
   void record_durable_state(const proto::JobRecord& job);
   // Creates the staging directories of queued jobs, so that a glob finds their outputs unfinished.
   void stage_queued_jobs();
-  // Tells the jobs whose late files a job with `request` has sorted.
-  void record_late_output(const proto::JobRequest& request);
+  // Returns the time for which the job has waited to be resumed. Requires: it is stopped.
+  int64_t compute_stopped_ms(const proto::JobRecord& job) const;
+  // Tells the jobs whose late files `late_job` has sorted, unless it omits one of their bad files.
+  void record_late_output(const proto::JobRecord& late_job);
 
   Context& context_;
   Cluster& cluster_;

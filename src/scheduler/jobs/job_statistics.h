@@ -21,12 +21,15 @@ class JobStatistics {
   ~JobStatistics();
 
   void record_start(Attempt& attempt, bool is_rerun, bool is_backup);
-  void record_adoption(Attempt& attempt) { add_timeline_entry(attempt); }
+  void record_adoption(Attempt& attempt);
   // `result` is null if the session ended.
   void record_end(const Attempt& attempt, const proto::TaskResult* result);
   void record_lost_worker();
   // Call at each tick.
   void record_progress(double progress);
+  // Call when the progress may include work that was done earlier, as after a takeover. The last
+  // estimate applies until there is a new one.
+  void restart_estimate() { estimator_ = {}; }
 
   // Logs the counters if they or the phase changed.
   void append_changes();
@@ -34,13 +37,16 @@ class JobStatistics {
   // Adds what the job's record lacks to its status. `blocked_reason` may be empty.
   void fill_status(double progress, const std::string& blocked_reason,
                    proto::JobStatus& status) const;
-  // Likewise for another job, which waits for this one.
-  void fill_queued_status(proto::JobStatus& status) const;
+  // Likewise for `queued_job`, which waits for this one.
+  void fill_queued_status(const proto::JobRecord& queued_job, proto::JobStatus& status) const;
 
  private:
   proto::TimelineEntry& add_timeline_entry(Attempt& attempt);
-  // Sets deadline_at_risk if `fraction` of this job, started now, ends after the deadline.
-  void check_deadline(double fraction, proto::JobStatus& status) const;
+  // Returns the time of all of `job`, judged by the latest succeeded job of at least half its size,
+  // or 0 without one.
+  Duration estimate_from_history(const proto::JobRecord& job) const;
+  // Sets deadline_at_risk if work of `remaining_time`, started now, ends after the deadline.
+  void check_deadline(std::chrono::duration<double> remaining_time, proto::JobStatus& status) const;
 
   Context& context_;
   Cluster& cluster_;
@@ -52,6 +58,16 @@ class JobStatistics {
   Instant phase_start_time_;
   double progress_ = 0;
   ProgressEstimator estimator_;
+  Instant next_sample_time_;
+  // The estimate of an earlier execution keeps the deadline warning, but gives no finish time.
+  bool has_own_estimate_ = false;
 };
+
+// Counts a lost worker for a job without an execution.
+void record_lost_worker(Context& context, const proto::JobRecord& job);
+
+// Corrects the timeline entry of an attempt whose result is kept although it was aborted.
+void mark_attempt_completed(const std::string& worker_id, const proto::Attempt& attempt,
+                            proto::JobDetails& details);
 
 }  // namespace rangesort::scheduler

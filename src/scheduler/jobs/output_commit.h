@@ -40,6 +40,13 @@ class OutputCommit {
   bool has_long_verification() const {
     return verification_ && verification_->get_duration() > kPolicy.progress_timeout;
   }
+  // Includes the fractions of the ranges that are being read.
+  double count_verified_ranges() {
+    const auto range_count = static_cast<double>(job_.job.accepted_files().size());
+    if (!verification_) return state_ > State::kVerifying ? range_count : 0;
+    const TaskSet& tasks = *verification_->find_tasks();
+    return range_count - static_cast<double>(tasks.get_required_count()) + tasks.sum_progress();
+  }
   // Whether the failed job's files must be deleted at once, to stop an earlier publisher.
   bool needs_release() const { return needs_release_; }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.

@@ -67,22 +67,26 @@ std::string format_input_warning(const proto::JobRecord& job) {
 
 }  // namespace
 
-double compute_job_progress(const proto::JobRecord& job, std::optional<double> mapped_fraction,
-                            double rebalanced_fraction, double running_reduce_count) {
-  // The shares of a job's time, as measured on one machine and on clusters.
-  constexpr double kMapShare = 0.42;
-  constexpr double kRebalanceShare = 0.03;
-  constexpr double kReduceShare = 1 - kMapShare - kRebalanceShare;
+double compute_job_progress(const proto::JobRecord& job, const StageProgress& stages) {
+  // The shares of a job's time, as measured on one machine and on clusters. That of the second read
+  // is small, because most jobs skip it.
+  constexpr double kMapShare = 0.35;
+  constexpr double kSecondReadShare = 0.01;
+  constexpr double kRebalanceShare = 0.025;
+  constexpr double kReduceShare =
+      1 - kMapShare - kSecondReadShare - kRebalanceShare - kVerificationShare;
   const auto get_fraction = [](double task_count, uint64_t total) {
     return total == 0 ? 0 : std::min(1.0, task_count / total);
   };
   const double map_count = job.maps().completed() + job.mapped_splits_size();
   const double reduce_count =
-      job.reduces().completed() + job.accepted_files_size() + running_reduce_count;
+      job.reduces().completed() + job.accepted_files_size() + stages.running_reduce_count;
   const bool is_rebalanced = job.ranges_size() > 0 || job.reduces().completed() > 0;
-  return kMapShare * mapped_fraction.value_or(get_fraction(map_count, job.maps().total())) +
-         kRebalanceShare * (is_rebalanced ? 1 : rebalanced_fraction) +
-         kReduceShare * get_fraction(reduce_count, job.reduces().total());
+  return kMapShare * stages.mapped_fraction.value_or(get_fraction(map_count, job.maps().total())) +
+         kSecondReadShare * (is_rebalanced ? 1 : stages.reread_fraction) +
+         kRebalanceShare * (is_rebalanced ? 1 : stages.rebalanced_fraction) +
+         kReduceShare * get_fraction(reduce_count, job.reduces().total()) +
+         kVerificationShare * get_fraction(stages.verified_range_count, job.reduces().total());
 }
 
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
@@ -112,8 +116,7 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
     status.set_stored_input_bytes(job.stored_input_bytes());
     status.set_stored_output_bytes(proto::sum_stored_output_bytes(job));
   }
-  status.set_progress(
-      job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, std::nullopt, 0, 0));
+  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job));
   if (job.state() == proto::SUCCEEDED) status.set_estimated_finish_unix_ms(end_ms);
   if (job.deadline_unix_ms() != 0) {
     status.set_deadline_unix_ms(job.deadline_unix_ms());

@@ -9,10 +9,20 @@
 
 namespace rangesort::scheduler {
 
-// Returns a fraction from 0 to 1. Without `mapped_fraction`, the finished maps count.
-// `running_reduce_count` is the sum of their fractions.
-double compute_job_progress(const proto::JobRecord& job, std::optional<double> mapped_fraction,
-                            double rebalanced_fraction, double running_reduce_count);
+// The share of a job's time that the commit takes to read the output back.
+inline constexpr double kVerificationShare = 0.15;
+
+// What a running job has done, as far as its record lacks it.
+struct StageProgress {
+  std::optional<double> mapped_fraction;  // Without it, the finished maps count.
+  double reread_fraction = 0;             // Of the second read of the input.
+  double rebalanced_fraction = 0;
+  double running_reduce_count = 0;  // The sum of their fractions.
+  double verified_range_count = 0;  // With the fractions of those that are being read.
+};
+
+// Returns a fraction from 0 to 1.
+double compute_job_progress(const proto::JobRecord& job, const StageProgress& stages = {});
 
 // Fills what the record holds. `durable_state` is the state that clients may be told.
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,

@@ -27,6 +27,11 @@ class VersionComparison final : public Stage {
                       bool is_final) override;
 
   bool is_finished() const { return tasks_.get_required_count() == 0; }
+  double compute_progress() const {
+    const double remaining_count =
+        static_cast<double>(tasks_.get_required_count()) - tasks_.sum_progress();
+    return is_finished() ? 1 : 1 - remaining_count / static_cast<double>(comparisons_.size());
+  }
   bool has_failure() const { return has_failure_; }  // Of any attempt, even one that is retried.
   // These two require is_finished().
   const std::set<uint32_t>& get_changed_indexes() const { return changed_indexes_; }
