@@ -30,7 +30,7 @@ One more read of the stored output, with its decompression and hashing: a HEAD a
 
 An undecided commit now needs a worker. On MinIO, a corrupt range is revoked after 90 s. The protocol has a new task.
 
-Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too; in those four, the read may take 5% more than its bytes need.
+Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too; in those four, the read may take 5% more than its bytes need. The read also uses up the margin of two other total limits, which were not raised: of seeds 1 to 41, seven of `input-resent-twice` and two of `replaced-leader` exceed them, by at most 1.1 s.
 
 That tester found two more costs, which remain. A draining worker takes no task, so it does not read its last range back (`tests/known_bugs/test_known_drained_verifier.py`). Once, a disk that was absent from its file server for 10 s made an intact range count as damaged; that has no test.
 
