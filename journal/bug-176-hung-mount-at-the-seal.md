@@ -16,7 +16,7 @@ Only an operation that had returned an error counted as a wait for storage. A jo
 
 `Context::get_storage_error` also reports any operation that has not ended after 30 s. The job then has a `blocked_reason` and can be suspended, and no reply waits for its cleanup.
 
-The seal's listing has no timeout, since a slow one would then never let its job finish. After 15 minutes its job ranks below all others until the listing ends, so it cannot hold the queue.
+The seal's listing has no timeout, since a slow one would then never let its job finish. After 15 minutes its job ranks below all others until the listing ends, so it cannot hold the queue. The model tester "paths3" saw such a job fail as soon as it was resumed, since its next operation had a timeout for that listing. Only a cleanup has that now; `SlowListingOutlastsTheJobsThatItLetRun` failed before.
 
 ## Cost
 

@@ -138,7 +138,8 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   // No size predicts how long a listing of the input takes.
   if (state.in_flight && now_ - state.start_time > kPolicy.storage_outage_timeout &&
-      (kind != state.kind || kind != OutputOperation::Kind::kListInput)) {
+      (state.kind != OutputOperation::Kind::kListInput ||
+       kind == OutputOperation::Kind::kCleanUp)) {
     return OutputResult{.status = make_overdue_error(state), .was_repeated = true};
   }
   if (state.in_flight || now_ < state.retry_time) return std::nullopt;

@@ -64,7 +64,7 @@ class Context {
   // Starts the operation unless the job has one in flight, and returns its result in a later
   // call. An operation with an unknown outcome is repeated, and so is a kCheck whose listing finds
   // the input unavailable, until kPolicy.storage_outage_timeout. That timeout also ends the wait
-  // for an operation in flight, with kUnavailable, except a kListInput's wait for its own.
+  // for an operation in flight, with kUnavailable, but a kListInput only for a kCleanUp.
   std::optional<OutputResult> poll_output_operation(
       const proto::JobRecord& job, OutputOperation::Kind kind,
       std::optional<SteadyTime> listing_expiry_time = {});

@@ -213,6 +213,17 @@ TEST_F(InputSealTest, HungListingLetsQueuedJobsRunUntilItEnds) {
   EXPECT_EQ(get_job().state(), proto::RUNNING);
 }
 
+TEST_F(InputSealTest, SlowListingOutlastsTheJobsThatItLetRun) {
+  add_queued_job(/*priority=*/0);
+  start_maps(3);
+  std::optional<OutputOperation> listing = std::exchange(operation, std::nullopt);
+  run_for(kPolicy.storage_outage_timeout + kPolicy.tick_interval);
+  ASSERT_EQ(operation->job.job_id(), "queued");
+  answer_operation(Kind::kPrepare, {.status = absl::PermissionDeniedError("denied")});
+  run_for(kPolicy.storage_outage_timeout);
+  EXPECT_EQ(get_job().state(), proto::RUNNING);
+}
+
 TEST_F(InputSealTest, SlowListingOfTheOnlyJobHasNoTimeout) {
   start_maps(3);
   run_for(2 * kPolicy.storage_outage_timeout);

@@ -184,8 +184,9 @@ class CommitFixture : public testing::Test {
   void answer_operation(Kind expected_kind, const OutputResult& result = {}) {
     ASSERT_TRUE(operation.has_value());
     ASSERT_EQ(operation->kind, expected_kind);
+    const std::string job_id = operation->job.job_id();
     operation.reset();
-    scheduler_->handle_output_result("job", result);
+    scheduler_->handle_output_result(job_id, result);
     apply_effects();
   }
 
