@@ -136,7 +136,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [36](bug-036-continued-job-leaves-files-out.md) | A continued job leaves out a new or repaired file although it keeps no range | fixed |
 | [37](bug-037-command-attaches-to-weaker-job.md) | A command without `--max-bad-files` attaches to a job that has it | fixed |
 | [38](bug-038-repeat-erases-late-bad-file.md) | A repeat erases a late bad file from the status | fixed |
-| [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | partly fixed |
+| [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | fixed |
 | [40](bug-040-downgrade-deletes-checksums.md) | The documented downgrade to 1.0 deletes a file of a published S3 output | partly fixed |
 | [41](bug-041-moved-output-reports-old-url.md) | The command for a moved output reports the old URL | fixed |
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
@@ -189,13 +189,13 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [89](bug-089-short-outage-fails-job.md) | A short outage fails a job in a listing, or after an earlier outage | fixed |
 | [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | fixed |
 | [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | fixed |
-| [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | partly fixed |
-| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | open |
+| [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | fixed |
+| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | partly fixed |
 | [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | partly fixed |
 | [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | open |
 | [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
-| [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | open |
-| [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | open |
+| [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | partly fixed |
+| [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | fixed |
 | [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | open |
 | [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | fixed |
 | [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | fixed |
@@ -214,10 +214,10 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | fixed |
 | [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
 | [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | fixed |
-| [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | open |
+| [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | fixed |
 | [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | open |
 | [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
-| [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | open |
+| [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | fixed |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
 | [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | partly fixed |
 | [123](bug-123-keep-applies-to-other-nights.md) | `--duplicate-files keep` for one night sorts another night's grown file again | fixed |
@@ -278,8 +278,8 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
-| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | partly fixed |
-| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | open |
+| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
+| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | fixed |
 | [183](bug-183-interrupted-call-is-permanent.md) | An interrupted system call counts as a permanent error | fixed |
 | [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | partly fixed |
 | [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | fixed |
@@ -289,3 +289,9 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [189](bug-189-outage-marks-worker-as-failed.md) | A brief outage makes a healthy worker count as failed | fixed |
 | [190](bug-190-verification-waits-for-job.md) | A verification waits for a running job's whole phase | fixed |
 | [191](bug-191-gateway-reply-omits-late-file.md) | One gateway reply makes a late job omit an intact file | fixed |
+| [192](bug-192-path-error-changes-input.md) | An I/O error on one path changes a job's input | fixed |
+| [193](bug-193-credentials-written-in-steps.md) | Credentials that are written key by key fail a waiting job | fixed |
+| [194](bug-194-nightly-verification-ignores-timeout.md) | The nightly command ignores `--timeout` while it verifies | open |
+| [195](bug-195-next-night-ignores-removed-file.md) | The next night exits with 0 although a night lacks a removed prepared file | open |
+| [196](bug-196-header-recipe-refuses-prepared-night.md) | The header recipe leaves a prepared night refused | fixed |
+| [197](bug-197-sort-leaks-staged-ranges.md) | An interrupted `sort` leaves its ranges if another job publishes first | fixed |
