@@ -18,11 +18,13 @@ The worker answers `exit` with a `DrainResult` after the deletion, and waits for
 
 At first that status was 1. The model tester "operator3" found that `cluster`, and by reading the service file, then restarted the worker, which rejoined without its `problem` (find 2, on 6491d93). Neither restarts it after status 5. `test_cluster_does_not_restart_a_worker_whose_drain_has_failed` covers `cluster`.
 
+The same tester found that a worker whose deletion ended during a restart of the coordinator was listed as `lost` (find 8). Unless its coordinator then confirms that it leads, a worker now tries for 20 s to send the result in one more session. `test_worker_that_deletes_its_runs_during_a_restart_of_the_coordinator_is_drained` failed before. The tester's script still fails: it starts no coordinator until the worker has exited, so none can learn of the deletion.
+
 Rejected: keeping such a worker `draining` and retrying. A disk that has turned read-only does not recover, so a script that waits for the drain would never end.
 
 ## Cost
 
-One new message in the protocol. If the session breaks during the deletion, the worker is listed as `lost` although its disk is empty.
+One new message in the protocol. If the session breaks during the deletion but its coordinator stays the leader, or no coordinator runs for 20 s, the worker is listed as `lost` although its disk is empty.
 
 ## Tests
 

@@ -16,7 +16,12 @@ The worker deleted its eight runs and exited while another was idle. The night's
 
 ## Fix
 
-Not attempted yet.
+None was built. Two designs were rejected from reading the code:
+
+- Queueing a prepared job at the drain. If its last workers are then drained too, its maps have no worker, and `MapStage::needs_holder` keeps the drain waiting without limit. The job could also fail and alert without any command, and its retention would start again.
+- Moving the runs without a change of the job's state. Expiry, replacement and status all assume that only a running job has an execution. A suspended job would still not be covered, unless the drain waited for the whole job before it.
+
+Each map is repeated once either way. The bug delays that work until the job continues.
 
 ## Tests
 

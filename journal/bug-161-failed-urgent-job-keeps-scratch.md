@@ -18,7 +18,7 @@ Nothing gives up a failed job's runs for a job that needs their space. `sum_scra
 
 The `blocked_reason` and the error name the stopped job with the most runs. Cancelling it within the 30 s of the shortage lets the job continue.
 
-Not attempted: deleting a failed job's runs automatically. `--retain-failed` promises to keep them, and for compressed input it is unknown whether the other job would then fit.
+Not attempted: deleting a failed job's runs automatically. `--retain-failed` promises to keep them, and for compressed input it is unknown whether the other job would then fit. Deleting them only when the other job is about to fail would still break I6, by which a run is recomputed only if it is lost, and could cost both jobs their work.
 
 ## Tests
 

@@ -29,6 +29,9 @@ constexpr milliseconds kInitialHeartbeatInterval(250);  // Until the first Welco
 // Half the silence timeout, since the session reads no message during a query.
 constexpr milliseconds kLeaderQueryTimeout(2000);
 constexpr milliseconds kLeaderQueryInterval(500);
+// A drained worker looks for a coordinator that can log its result for this long, which covers a
+// restart or a takeover.
+constexpr std::chrono::seconds kDrainReportTimeout(20);
 
 // A paused coordinator accepts connections and never answers, and must not keep the worker from
 // its successor for long. An occasional long timeout reaches one that is only overloaded.
@@ -71,9 +74,10 @@ class CoordinatorLink {
                             handler_.create_hello((*connection)->get_local_address()));
         error = run_session(**connection, address, std::move(hello));
         if (error.ok() || stop_token_.stop_requested()) break;
-      } else if (!absl::IsUnavailable(error)) {
+      } else if (!absl::IsUnavailable(error) && !drain_report_deadline_) {
         return error;
       }
+      if (drain_report_deadline_ && Clock::now() > *drain_report_deadline_) break;
       if (std::exchange(logged_errors[index], error) != error || failure_count_ == 0) {
         log_warning("coordinator_unavailable address={}: {}", net::format_address(address),
                     get_message(error));
@@ -121,14 +125,22 @@ class CoordinatorLink {
     backoff_.reset_delay();
     log_info("coordinator_connected address={} epoch={}", net::format_address(address),
              welcome.epoch());
+    const milliseconds silence_timeout(welcome.silence_timeout_ms());
+    if (drain_report_deadline_) {
+      send_drain_result(connection, silence_timeout);
+      return absl::OkStatus();
+    }
     RS_RETURN_IF_ERROR(handler_.handle_message(first_message));
     while (true) {
       proto::CoordinatorMessage message;
-      RS_RETURN_IF_ERROR(
-          connection.receive_message(message, milliseconds(welcome.silence_timeout_ms())));
+      RS_RETURN_IF_ERROR(connection.receive_message(message, silence_timeout));
       if (message.has_exit()) {
-        finish_drain(connection, std::move(message), milliseconds(welcome.silence_timeout_ms()));
-        return absl::OkStatus();
+        drain_status_ = handler_.handle_message(std::move(message));
+        send_drain_result(connection, silence_timeout);
+        // The session may also have ended with its coordinator.
+        if (is_confirmed_leader(address, secret_)) return absl::OkStatus();
+        drain_report_deadline_ = Clock::now() + kDrainReportTimeout;
+        return make_error(StatusCode::kUnavailable, "the result of the drain is unconfirmed");
       }
       if (message.has_log_blocked() && has_successor(address)) {
         return make_error(StatusCode::kUnavailable, "another coordinator has taken over");
@@ -139,9 +151,7 @@ class CoordinatorLink {
 
   // Waits until the coordinator closes the session, since closing it first could discard the
   // result.
-  void finish_drain(rpc::MessageConnection& connection, proto::CoordinatorMessage message,
-                    milliseconds silence_timeout) {
-    drain_status_ = handler_.handle_message(std::move(message));
+  void send_drain_result(rpc::MessageConnection& connection, milliseconds silence_timeout) {
     proto::WorkerMessage reply;
     reply.mutable_drain_result()->set_error(drain_status_.ok() ? "" : get_message(drain_status_));
     outbox_.add_message(std::move(reply));
@@ -180,6 +190,7 @@ class CoordinatorLink {
   const std::stop_token stop_token_;
   uint64_t highest_epoch_ = 0;
   Status drain_status_;
+  std::optional<Clock::time_point> drain_report_deadline_;  // Set if one more session must get it.
   Clock::time_point next_leader_query_time_;
   size_t failure_count_ = 0;                         // Since the last Welcome.
   Backoff backoff_{kMinRetryDelay, kMaxRetryDelay};  // Between rounds over all addresses.

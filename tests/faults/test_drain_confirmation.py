@@ -82,3 +82,18 @@ def test_worker_without_remaining_runs_is_listed_as_drained(cluster, is_scratch_
     assert status["state"] == "drained" and not status["problem"]
     assert worker.list_run_files() == []
     assert worker.wait_for_exit() == 0
+
+
+def test_worker_that_deletes_its_runs_during_a_restart_of_the_coordinator_is_drained(cluster):
+    coordinator = cluster.start_coordinator()
+    gate = cluster.create_gate()
+    [worker] = cluster.start(1, faults=gate.make_rule("scratch.drain"))
+    prepare_job(cluster)
+    drain_worker(cluster, worker)
+    wait_until(lambda: worker.count_faults("scratch.drain"), "the deletion starts")
+    coordinator.kill()
+    gate.open()
+    wait_until(lambda: not worker.list_run_files(), "the runs are deleted")
+    coordinator.start()
+    assert worker.wait_for_exit() == 0
+    assert [status["state"] for status in cluster.list_workers()] == ["drained"]
