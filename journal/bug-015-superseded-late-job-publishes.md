@@ -49,13 +49,23 @@ On S3, two forms of the withdrawal failed:
   job with a second decision still kept its files, and was published after `cancel`.
 
 For a while, such a decision was therefore completed with a warning. Since bug 39's fix, a store can
-stop a publisher, so S3 has the rule of POSIX: the job fails and is released, and its cleanup stops
-the publishers before it reads the manifest. If one was faster, the job succeeds. A store still shows
+stop a publisher, so the check stops them and then reads the manifest. If one was faster, the job
+succeeds. Otherwise it fails and is released, as on POSIX. A store still shows
 no trace of a moved manifest, so no file of the decision is deleted. The error names their directory,
 and a glob that matches it warns or fails until the user deletes it or sorts that output again. A
 marker at the manifest's key was rejected, because a user deletes it with the night.
 
-The same tester found that an excluded manifest that was merely unreadable after a takeover
+The model tester "commit3" found regressions in the first form of this rule, on 8a24cca:
+
+- The decision was withdrawn before the abort, so `wait` and `cancel` reported an end that a delayed
+  request then undid (finds 3 and 4). A failed abort now keeps the decision, as `commit_unknown`.
+- A job without ranges was not stopped, and lost its input list (find 2). Its decision is now final.
+- A gateway's status 400 counted as a deleted night (find 8). Only an absent manifest now does.
+- An upload was not aborted if a user had deleted its marker (find 5). The abort now needs none.
+
+`tests/faults/test_manifest_upload.py` has a test for each, which failed on that commit.
+
+The model tester "commit2" also found that an excluded manifest that was merely unreadable after a takeover
 discarded all ranges. Such a decision is now completed with an `input_warning` on either storage.
 
 The model tester "final2" showed on bfb08d1 that this warning stays after the manifest is readable

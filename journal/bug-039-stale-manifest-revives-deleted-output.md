@@ -22,10 +22,13 @@ existed. That stopped a paused leader, but no PUT that was already on its way: t
 equals the first publication into an empty prefix.
 
 The manifest is now a multipart upload of one part, which can be aborted. A publisher writes a marker
-into the staging directory, creates the upload, checks that `.unfinished` exists and the manifest does
-not, and completes the upload with `If-None-Match`. Cleanup aborts the manifest's uploads if it finds
-such a marker. For a withdrawn decision (bug 15), it deletes `.unfinished` first, and reads the
-manifest last. A publisher thus fails its check, or its upload is aborted, or its manifest is found.
+into the staging directory, creates the upload, checks that `.unfinished` and the first range exist and
+the manifest does not, and completes the upload with `If-None-Match`. Cleanup aborts the manifest's uploads if it finds
+such a marker. To withdraw a decision (bug 15), the check deletes `.unfinished`, aborts them, and
+reads the manifest last. A publisher thus fails its check, or its upload is aborted, or its manifest is found.
+
+At first `.unfinished` replaced the first range, but a successor creates it again (model tester
+"commit3", find 1; `test_paused_leader_publishes_no_deleted_ranges_beside_a_new_marker`).
 
 The cleanup of an earlier job can abort the upload of a later one, which then repeats it. Some stores
 have enforced `If-None-Match` only on PUT, so the probe of an output's store tests a completion too.
@@ -42,7 +45,7 @@ have no publisher left, and a stale DELETE could remove a later job's manifest, 
 
 ## Cost
 
-On S3, a commit has five more requests than in 1.2, and its last one is no longer sent twice after
+On S3, a commit has six more requests than in 1.2, and its last one is no longer sent twice after
 0.5 s. A coordinator's first job in a bucket has six more for the probe. A store that ignores the
 condition of a completion is refused as an output. The bucket's event for the manifest is
 `CompleteMultipartUpload` instead of `Put`.

@@ -20,6 +20,7 @@
 #include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/exclusion_change.h"
 #include "scheduler/jobs/input_reconciliation.h"
 #include "sort/duplicate_files.h"
 #include "storage/object_storage.h"
@@ -315,12 +316,6 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
         job.staging_url(), [&](const std::string& url) { return url != job.staging_url(); });
     if (!status.ok()) return {.status = status};
   }
-  // The manifest is read afterwards, because a publisher of the withdrawn decision may be faster.
-  if (operation.kind == Kind::kCleanUp && job.state() != proto::SUCCEEDED &&
-      !job.committed_url_hashes().empty()) {
-    const Status status = storage.stop_publishers(job.staging_url());
-    if (!status.ok()) return {.status = status};
-  }
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return {.status = manifest.status()};
   if (operation.kind == Kind::kCleanUp) {
@@ -371,6 +366,15 @@ OutputResult run_output_operation(
   }
   result.exclusion_error = check_excluded_outputs(operation->job.request());
   if (absl::IsUnavailable(result.exclusion_error)) return {.status = result.exclusion_error};
+  const proto::JobRecord& job = operation->job;
+  if (!scheduler::withdraws_decision(job, scheduler::find_exclusion_change(result))) return result;
+  // The manifest is read afterwards, because a publisher of the decision may be faster.
+  if (Status status = (*storage)->stop_publishers(job.staging_url()); !status.ok()) {
+    return {.status = std::move(status)};
+  }
+  const Result<std::optional<output::Manifest>> manifest = find_manifest(**storage, job);
+  if (!manifest.ok()) return {.status = manifest.status()};
+  if (*manifest) return confirm_manifest(**storage, job, **manifest);
   return result;
 }
 

@@ -30,6 +30,10 @@ constexpr uint64_t kMinLargeReadBytes = 16 * kMiB;
 // Starts the name of a marker in a staging directory that stands for an upload of the manifest.
 constexpr std::string_view kManifestMarkerPrefix = ".manifest-";
 
+std::string get_manifest_url(const std::string& staging_url) {
+  return join_url(get_parent_url(get_parent_url(staging_url)), kManifestName);
+}
+
 // Stores differ in whether they quote an ETag.
 std::string parse_version(std::string etag) {
   std::erase(etag, '"');
@@ -292,16 +296,21 @@ Status S3Storage::create_manifest(const std::string& url, const PublishRequest& 
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   const std::string marker_name =
       fmt::format("{}{}{}", kManifestMarkerPrefix, generate_random_id(), kUploadMarkerSuffix);
-  const std::string unfinished_url = join_url(request.staging_url, kUnfinishedMarkerName);
+  const auto check_unfinished = [&] {
+    return get_file_info(join_url(request.staging_url, kUnfinishedMarkerName)).status();
+  };
+  // If a user has deleted the staging directory, a successor creates only that marker again.
+  const std::string range_url =
+      request.data_files.empty() ? "" : request.data_files.front().staged_url;
   Status status = complete_conditional_upload(
       *client_,
-      {.url = url, .requires_absence = true, .required_url = unfinished_url, .is_paced = false},
-      request.manifest.content, join_url(request.staging_url, marker_name));
+      {.url = url, .requires_absence = true, .required_url = range_url, .is_paced = false},
+      request.manifest.content, join_url(request.staging_url, marker_name), check_unfinished);
   if (absl::IsFailedPrecondition(status)) {
     return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
   }
   // The cleanup of an earlier job for this output aborts any upload of the manifest.
-  if (absl::IsNotFound(status) && get_attached_path(status) != unfinished_url) {
+  if (absl::IsNotFound(status) && get_attached_path(status) == url) {
     return change_error_code(status, StatusCode::kUnavailable);
   }
   RS_RETURN_IF_ERROR(status);
@@ -310,16 +319,14 @@ Status S3Storage::create_manifest(const std::string& url, const PublishRequest& 
 
 Status S3Storage::stop_publishers(const std::string& staging_url) {
   RS_RETURN_IF_ERROR(delete_file(join_url(staging_url, kUnfinishedMarkerName)));
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_files(staging_url));
-  for (const FileInfo& file : files) RS_RETURN_IF_ERROR(abort_marked_uploads(file.url));
-  return {};
+  // A user may have deleted the markers of the uploads.
+  return abort_uploads(*client_, get_manifest_url(staging_url));
 }
 
 Status S3Storage::abort_marked_uploads(const std::string& url) {
   if (!url.ends_with(kUploadMarkerSuffix)) return {};
-  const std::string output_url = get_parent_url(get_parent_url(get_parent_url(url)));
   return abort_uploads(*client_, get_base_name(url).starts_with(kManifestMarkerPrefix)
-                                     ? join_url(output_url, kManifestName)
+                                     ? get_manifest_url(get_parent_url(url))
                                      : url.substr(0, url.size() - kUploadMarkerSuffix.size()));
 }
 

@@ -67,8 +67,10 @@ class Upload final : public BufferedPendingFile {
   }
 
   // Sends `content` as the only part.
-  Status send_if_absent(S3Request completion, std::string_view content) {
+  Status send_if_absent(S3Request completion, std::string_view content,
+                        const std::function<Status()>& check_permission) {
     RS_RETURN_IF_ERROR(create_upload());
+    if (check_permission) RS_RETURN_IF_ERROR(check_permission());
     const FileSegment empty_segment;
     StreamedBody body(std::as_bytes(std::span(content)), empty_segment, {});
     RS_RETURN_IF_ERROR(send_body(body));
@@ -200,9 +202,10 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
 }
 
 Status complete_conditional_upload(S3Client& client, S3Request conditions, std::string_view content,
-                                   std::string marker_url) {
+                                   std::string marker_url,
+                                   const std::function<Status()>& check_permission) {
   Upload upload(client, conditions.url, content.size(), {}, std::move(marker_url));
-  return upload.send_if_absent(std::move(conditions), content);
+  return upload.send_if_absent(std::move(conditions), content, check_permission);
 }
 
 Status abort_uploads(S3Client& client, const std::string& url) {

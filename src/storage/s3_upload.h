@@ -17,10 +17,11 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
 
 // Creates conditions.url with If-None-Match, by a multipart upload. Unlike a PUT, the request that
 // completes it has no effect after abort_uploads, however long it is delayed. That request has the
-// checks of `conditions`, which thus follow the creation of `marker_url` and of the upload. Returns
+// checks of `conditions`. `check_permission` runs once `marker_url` and the upload exist. Returns
 // kFailedPrecondition if the object exists, and kNotFound if the upload was aborted.
 Status complete_conditional_upload(S3Client& client, S3Request conditions, std::string_view content,
-                                   std::string marker_url);
+                                   std::string marker_url,
+                                   const std::function<Status()>& check_permission = {});
 
 // Aborts every unfinished multipart upload of `url`.
 Status abort_uploads(S3Client& client, const std::string& url);

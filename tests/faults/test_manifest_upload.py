@@ -9,7 +9,7 @@ from support.checker import check_output, is_published
 from support.commits import create_late_job, pause_leader_in_publication
 from support.process import wait_until
 from support.records import create_job, make_records
-from support.s3_proxy import Reply, insert_s3_proxy
+from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -65,10 +65,12 @@ def test_paused_leader_does_not_publish_a_superseded_job(cluster, storage, point
     assert storage.list_temporary_entries(late.output) == []
 
 
-def test_delayed_request_does_not_publish_a_cancelled_job(cluster, storage, proxy):
+@pytest.mark.parametrize("deleted_outputs", [["night"], ["night", "night-late-1"]])
+def test_delayed_request_does_not_publish_a_cancelled_job(cluster, storage, proxy, deleted_outputs):
     late = create_late_job(cluster)
     job_id, request = submit_with_delayed_manifest(cluster, proxy, late)
-    storage.delete_directory("night")
+    for output in deleted_outputs:
+        storage.delete_directory(output)
     cluster.start_coordinator()
     cluster.wait_for_job(job_id, expected_status=None)
     status = cluster.run_client("cancel", job_id, expected_status=None)
@@ -118,3 +120,50 @@ def test_store_that_ignores_the_condition_of_an_upload_is_refused(cluster, stora
     status = cluster.run_job(create_job(storage, make_records(1000)), expected_status=1)
     assert "If-None-Match on CompleteMultipartUpload" in status["error"]["message"]
     assert status["maps"]["attempts"] == 0
+
+
+def test_decision_stays_while_its_upload_cannot_be_aborted(cluster, storage, proxy):
+    job_id, _ = submit_with_delayed_manifest(cluster, proxy, create_late_job(cluster))
+    storage.delete_directory("night")
+    proxy.add_rule(r"^GET \S*_manifest\.json&uploads",
+                   itertools.repeat(make_error_action(403, "AccessDenied")))
+    cluster.start_coordinator()
+    assert cluster.wait_for_job(job_id, expected_status=3)["error"]["code"] == "commit_unknown"
+    cluster.run_client("cancel", job_id, expected_status=1)
+    proxy.rules.clear()
+    status = cluster.run_client("wait", "--resume-commit", job_id, expected_status=1)
+    assert status["error"]["code"] == "input_changed"
+
+
+def test_paused_leader_publishes_no_deleted_ranges_beside_a_new_marker(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    leader, job_id = pause_leader_in_publication(cluster, job, "publish.manifest")
+    storage.delete_directory("output")
+    cluster.start_coordinator()
+    wait_until(lambda: f"output/_data/{job_id}/.unfinished" in storage.list_files("output"),
+               "the successor creates the marker")
+    leader.resume()
+    assert leader.terminate() == 0  # It first finishes its storage operations.
+    assert not is_published(job)
+
+
+def test_refused_read_of_an_excluded_manifest_withdraws_no_decision(cluster, storage, proxy):
+    late = create_late_job(cluster)
+    job_id, _ = submit_with_delayed_manifest(cluster, proxy, late)
+    rule = proxy.add_rule(r"^GET \S*/night/_manifest\.json",
+                          itertools.repeat(make_error_action(400, "BadRequest")))
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id)
+    assert rule.match_count > 0
+    check_output(late)
+
+
+def test_decision_without_ranges_is_not_withdrawn(cluster, storage, proxy):
+    late = create_late_job(cluster)
+    storage.delete_file("input/late.dat")
+    empty = late.replace(output="empty", options=(*late.options, "--allow-empty"))
+    job_id, _ = submit_with_delayed_manifest(cluster, proxy, empty)
+    storage.delete_directory("night")
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id)
+    cluster.run_command("verify", storage.get_url("empty"), "--output-only")

@@ -5,6 +5,7 @@
 
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/exclusion_change.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -36,20 +37,6 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
   return fmt::format(
       "output has record_count={} checksum={:016x}, but input has record_count={} checksum={:016x}",
       record_count, checksum, input_count, input_checksum);
-}
-
-Status find_exclusion_change(const OutputResult& check) {
-  RS_RETURN_IF_ERROR(check.exclusion_error);
-  if (!check.input_changes.ok() || check.input_changes->sorted_url.empty()) return {};
-  const std::string& url = check.input_changes->sorted_url;
-  return make_path_error(StatusCode::kAlreadyExists, url, "another output now holds input={}", url);
-}
-
-// Whether the job's logged decision is published in spite of `change`, the error of its exclusions.
-// A withdrawal discards the job's work, which an unreadable manifest does not justify.
-bool is_decision_final(const proto::JobRecord& job, const Status& change) {
-  return job.commit_decided() && !absl::IsInvalidArgument(change) &&
-         !absl::IsFailedPrecondition(change) && !absl::IsAlreadyExists(change);
 }
 
 void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {
@@ -210,16 +197,16 @@ void OutputCommit::handle_check(const OutputResult& check) {
     return job_.error->set_retryable(false);
   }
   const Status change = find_exclusion_change(check);
-  if (!change.ok() && !is_decision_final(job_.job, change)) {
+  if (!change.ok() && (!job_.job.commit_decided() || withdraws_decision(job_.job, change))) {
     job_.error = proto::create_job_error(
         proto::ErrorCode::kInputChanged,
         fmt::format("--exclude-sorted has changed since the job was submitted: {}; cancel the job "
                     "if its files were sorted again or withdrawn, or else repeat its command",
                     get_message(change)),
         get_attached_path(change));
-    // No repetition could publish this decision, and the job could never be cancelled. The cleanup
-    // stops an earlier publisher. On a store it keeps the files, whose manifest may have been
-    // moved.
+    // No repetition could publish this decision, and the job could never be cancelled. On POSIX,
+    // the cleanup stops an earlier publisher. On a store, the check has done so, and the files stay
+    // because their manifest may have been moved.
     needs_release_ = job_.job.commit_decided();
     if (needs_release_) withdraw_commit(/*clears_committed_urls=*/false);
     if (needs_release_ && proto::is_published_in_place(job_.job)) {

@@ -1,0 +1,27 @@
+// What a change of the outputs in --exclude-sorted means for a job's commit.
+#pragma once
+
+#include "base/refusal_reason.h"
+#include "proto/persistent_state.h"
+#include "scheduler/effects.h"
+
+namespace rangesort::scheduler {
+
+inline Status find_exclusion_change(const OutputResult& check) {
+  RS_RETURN_IF_ERROR(check.exclusion_error);
+  if (!check.input_changes.ok() || check.input_changes->sorted_url.empty()) return {};
+  const std::string& url = check.input_changes->sorted_url;
+  return make_path_error(StatusCode::kAlreadyExists, url, "another output now holds input={}", url);
+}
+
+// Whether `change` withdraws the job's logged decision. That discards the job's work, which an
+// unreadable manifest does not justify. A decision without ranges can repeat no record, and logs no
+// file by which cleanup would keep the input list of a moved manifest.
+inline bool withdraws_decision(const proto::JobRecord& job, const Status& change) {
+  return job.commit_decided() &&
+         !(proto::is_published_in_place(job) && job.accepted_files().empty()) &&
+         (get_attached_reason(change) == kReasonNoManifest || absl::IsFailedPrecondition(change) ||
+          absl::IsAlreadyExists(change));
+}
+
+}  // namespace rangesort::scheduler
