@@ -35,6 +35,8 @@ The model tester "merges" (find 1) showed that the exemption for an accepted job
 
 The model tester "clients3" (find 7, on 6491d93) showed that a POSIX glob missed a night that committed during the listing: the output did not exist yet, and its staging directory no longer did. Python now lists the staging directories first. The program reads the directory a second time if a hidden entry has vanished. Both tests of `tests/faults/test_glob_during_commit.py` failed before. The model tester "paths3" (find 7) then made it miss both names between two `getdents` calls of a large directory. So it also reads again if the directory's modification time has changed, which costs two `stat` calls for each listed directory. `test_program_lists_again_if_the_directory_changes` failed before.
 
+The model tester "operator3" (find 4, on 6491d93) showed that a job that release 1.2 had left failed or prepared on S3, without a range, had no marker after the upgrade. A new leader now prepares the staging directory of each such job. `test_glob_reports_a_stopped_job_without_a_marker` found no marker before that, and the tester's script passes.
+
 ## Cost
 
 One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for each match, and on S3 one listing for each match without a manifest. A merge on S3 is now refused while a matching job is unfinished, as on POSIX. A request has one more field, and the refusal of a glob needs the coordinator. Release 1.2 reads published outputs as before.

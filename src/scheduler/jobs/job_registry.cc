@@ -10,6 +10,17 @@
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
+namespace {
+
+// Whether storage may not show yet that the output of a waiting job is unfinished. A job with a
+// plan has run, but up to release 1.2 that left no key on a store before the first range.
+bool needs_staging(const proto::JobRecord& job) {
+  if (job.state() == proto::RUNNING || job.released() || job.commit_decided()) return false;
+  return proto::is_published_in_place(job) ? job.accepted_files().empty()
+                                           : job.state() == proto::QUEUED && !job.has_plan();
+}
+
+}  // namespace
 
 JobRegistry::JobRegistry(Context& context, Cluster& cluster)
     : context_(context),
@@ -19,7 +30,7 @@ JobRegistry::JobRegistry(Context& context, Cluster& cluster)
   for (const proto::JobRecord& job : context.get_state().jobs()) {
     durable_states_[job.job_id()] = job.state();
     if (job.released()) released_run_set_ids_.insert(job.run_set_id());
-    if (job.state() == proto::QUEUED) unstaged_job_ids_.insert(job.job_id());
+    if (needs_staging(job)) unstaged_job_ids_.insert(job.job_id());
   }
 }
 
@@ -76,12 +87,11 @@ void JobRegistry::record_durable_state(const proto::JobRecord& job) {
   });
 }
 
-// A job that has a plan or a commit record has run. An error recurs when the job starts.
+// An error recurs when the job starts.
 void JobRegistry::stage_queued_jobs() {
   std::erase_if(unstaged_job_ids_, [&](const std::string& job_id) {
     const proto::JobRecord* job = proto::find_job(context_.get_state(), job_id);
-    return job == nullptr || job->state() != proto::QUEUED || job->has_plan() ||
-           job->commit_decided() ||
+    return job == nullptr || !needs_staging(*job) ||
            context_.poll_output_operation(*job, OutputOperation::Kind::kPrepare).has_value();
   });
 }
