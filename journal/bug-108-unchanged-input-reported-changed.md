@@ -1,8 +1,8 @@
 # Bug 108: unchanged input is reported as changed
 
-State: open
+State: partly fixed
 
-Known issue: Repeating a finished job is refused with `input_changed` if an output in its input was restored from a copy, or a file with a new version cannot be read. The output is intact: check it with `verify`, and make the file readable.
+Known issue: Repeating a finished job is refused with `input_changed` if a file with a new version cannot be read; the message names the error. The output is intact: make the file readable, and repeat the command.
 
 Found by the model testers "coordinator" (find 14) and "known", on 2b3457f.
 
@@ -16,8 +16,14 @@ The published input list does not restore a range file's checksum, so `InputDiff
 
 ## Fix
 
-Not attempted yet.
+A published range's checksum is taken from its digest, so a restored output is compared by content, within the usual 4 GiB.
+
+The refusal for an unreadable file now says that the input may have changed, and gives the read error. Its reason is still `input_changed`, because the nightly command takes any other refusal of a published night for another job's output, and then checks no other night.
+
+## Cost
+
+A repeated merge reads up to 4 GiB of a restored output.
 
 ## Tests
 
-Expected failures in `tests/known_bugs/test_known_coordinator.py`: `test_repeated_merge_accepts_an_input_that_was_restored_with_equal_bytes`, `test_file_that_cannot_be_read_is_not_reported_as_changed`. The second changes the file's mode, whereas the report had new inode numbers on sshfs.
+Both tests of `tests/integration/test_repeat_comparison.py` failed before the fix. The original script of the restored output passes. That of the unreadable file still fails for the reason, as does the expected failure `test_file_that_cannot_be_read_is_not_reported_as_changed`.

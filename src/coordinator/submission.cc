@@ -87,7 +87,8 @@ void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& subm
 
 // Gives each input file of the published job its current version, if that has the recorded content.
 Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
-                         std::string& warning, const std::stop_token& stop_token) {
+                         std::string& warning, Status& read_error,
+                         const std::stop_token& stop_token) {
   google::protobuf::Map<uint32_t, std::string> versions;
   const proto::PinnedInputs inputs(job);
   std::vector<uint32_t> file_indexes;
@@ -100,6 +101,7 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
         input::digest_files(files, record_size, compared_bytes + record_size, stop_token));
     for (size_t index = 0; index < files.size(); ++index) {
       const proto::InputFile& file = files[index];
+      read_error.Update(contents[index].status());
       if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
           sort::is_same_content(contents[index]->digest(), file.digest())) {
         versions[file_indexes[index]] = file.version();
@@ -240,8 +242,8 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     std::vector<proto::InputFile>& files =
         submission.refused_inputs ? *submission.refused_inputs : *submission.inputs;
     RS_RETURN_IF_ERROR(check_same_headers(*submission.published_job, request, files));
-    RS_RETURN_IF_ERROR(
-        repin_equal_files(*submission.published_job, files, submission.input_warning, stop_token));
+    RS_RETURN_IF_ERROR(repin_equal_files(*submission.published_job, files, submission.input_warning,
+                                         submission.comparison_error, stop_token));
     RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission, files, stop_token)));
     if (!request.prepare()) {
       RS_RETURN_IF_ERROR(convert_to_refusal(

@@ -35,6 +35,7 @@ struct Submission {
   // The inputs of `published_job` have the current version where the content is the same. If that
   // is unknown for some, this says so.
   std::string input_warning;
+  Status comparison_error;            // Of the first file whose content could not be read for that.
   std::string published_staging_url;  // For the published job's id.
   // Why OUTPUT cannot take a new job (not empty, not writable), if it holds no manifest.
   Status output_status;

@@ -1,8 +1,5 @@
 """Open bugs of the state log, of the commit, and of commands that are repeated."""
 
-import os
-import shutil
-
 import pytest
 
 from support.checker import check_output
@@ -45,21 +42,6 @@ def test_sort_resumes_with_a_lower_memory_limit(cluster):
     with expect_bug():
         assert result.returncode == 0, result.stderr
     check_output(job)
-
-
-@mark_known_bug(108)
-def test_repeated_merge_accepts_an_input_that_was_restored_with_equal_bytes(cluster):
-    cluster.start(1)
-    tree, root = InputTree(cluster), cluster.storage.root
-    tree.write_files("scans/a.dat")
-    tree.sort(["scans"], "night", ["scans/a.dat"])
-    job = tree.sort(["night"], "month", ["scans/a.dat"])
-    shutil.copytree(root / "night", root / "backup")
-    shutil.rmtree(root / "night")
-    os.rename(root / "backup", root / "night")
-    result = tree.submit(job, expected_status=None)
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
 
 
 @mark_known_bug(108)

@@ -47,6 +47,12 @@ void log_input_change(Context& context, const proto::JobRecord& job,
   context.update_job(job, std::move(record));
 }
 
+// Returns InputFile.checksum, which a published input list has only in the range's digest.
+uint64_t get_range_checksum(const proto::InputFile& file) {
+  return file.checksum() != 0 || file.sorted_output_url().empty() ? file.checksum()
+                                                                  : file.digest().checksum();
+}
+
 void append_input_change(Context& context, const proto::JobRecord& job,
                          std::vector<proto::InputFile> files, proto::Provenance provenance,
                          const std::vector<proto::Split>& splits, uint32_t change_count) {
@@ -142,7 +148,7 @@ InputDifference::InputDifference(const proto::JobRecord& job,
     const bool has_same_size = proto::get_stored_bytes(file) == proto::get_stored_bytes(pinned);
     if (has_same_size && is_pinned_version(pinned.version(), file.version())) continue;
     if (!has_same_size || file.header_bytes() != pinned.header_bytes() ||
-        file.checksum() != pinned.checksum()) {
+        file.checksum() != get_range_checksum(pinned)) {
       resized_indexes.push_back(index);
     } else {
       other_versions.emplace_back(index, file.version());

@@ -503,7 +503,14 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
                    "output={} holds the result of job_id={}, whose input changed: {}; nothing "
                    "is overwritten, so choose another output",
                    output_url, published.job_id(), change);
-    return attach_reason(error, kReasonInputChanged);
+    if (submission.comparison_error.ok()) return attach_reason(error, kReasonInputChanged);
+    return attach_reason(
+        make_error(StatusCode::kInvalidArgument,
+                   "output={} holds the result of job_id={}, whose input may have changed: {}; the "
+                   "comparison cannot read a file, so repair that and repeat the command: {}",
+                   output_url, published.job_id(), change,
+                   get_message(submission.comparison_error)),
+        kReasonInputChanged);
   }
   const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
   if (job != nullptr && !job->released()) {

@@ -1,0 +1,45 @@
+"""The command of a finished job is repeated after its files got other versions."""
+
+import os
+import shutil
+
+import pytest
+
+from support.inputs import InputTree
+from support.namespace import Namespace
+
+
+def drop_capabilities(cluster):
+    """Makes file modes apply to the cluster's processes, even if the test runs as root."""
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = (*namespace.prefix, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_repeated_merge_compares_an_input_that_was_restored_from_a_copy(cluster, is_damaged):
+    cluster.start(1)
+    tree, root = InputTree(cluster), cluster.storage.root
+    tree.write_files("scans/a.dat")
+    tree.sort(["scans"], "night", ["scans/a.dat"])
+    job = tree.sort(["night"], "month", ["scans/a.dat"])
+    shutil.copytree(root / "night", root / "backup")
+    shutil.rmtree(root / "night")
+    os.rename(root / "backup", root / "night")
+    if is_damaged:
+        with open(root / "night/part-00000.dat", "r+b") as file:
+            file.write(b"other")
+    result = tree.submit(job, expected_status=2 if is_damaged else 0)
+    assert (b"input_changed" in result.stdout) == is_damaged
+
+
+def test_refusal_names_the_error_of_a_file_that_cannot_be_compared(cluster):
+    drop_capabilities(cluster)
+    cluster.start(1)
+    tree, path = InputTree(cluster), cluster.storage.root / "input/b.dat"
+    tree.write_files("input/a.dat", "input/b.dat")
+    job = tree.sort(["input"], "output", ["input/a.dat", "input/b.dat"])
+    path.chmod(0)
+    message = tree.submit(job, expected_status=2).stderr
+    assert "may have changed" in message and "Permission denied" in message
+    path.chmod(0o600)
+    tree.submit(job, expected_status=0)
