@@ -111,6 +111,11 @@ if [[ -z $day || $input_url != *"$day"* || $output_url =~ $LATE_OUTPUT_PATTERN ]
   ! date --utc --date "$day" &>/dev/null; then
   has_other_nights=false
 fi
+# Only the neighbours' outputs show which files of an input without the date are sorted.
+neighbour_days=0
+if $has_other_nights && $excludes_outputs; then
+  for option in "${input_options[@]}"; do [[ $option == *"$day"* ]] || neighbour_days=$window_days; done
+fi
 if ! $has_other_nights || $excludes_outputs; then window_days=0; fi
 
 # Usage: shift_date DAY_OFFSET TEXT [unpadded]. Prints TEXT for the night that is DAY_OFFSET days
@@ -229,6 +234,21 @@ find_first_urls() {
     if [[ $unpadded_url != "${first_urls[$offset]}" ]] && has_output "$unpadded_url"; then
       first_urls[$offset]=$unpadded_url
     fi
+  done
+}
+
+# Sets `neighbour_urls` to the first outputs that are excluded although the window is limited.
+neighbour_urls=()
+find_neighbour_urls() {
+  local offset padding url
+  for ((offset = -neighbour_days; offset <= neighbour_days; ++offset)); do
+    for padding in unpadded ""; do
+      url=$(shift_date "$offset" "$output_url" "$padding")
+      if ((offset != 0)) && has_output "$url"; then
+        neighbour_urls+=("$url")
+        break
+      fi
+    done
   done
 }
 
@@ -360,7 +380,7 @@ probe_input() {
 # Usage: submit_job DAY_OFFSET LATE_INDEX OPTION... Excludes all outputs of the nights around that
 # night, because a file may be sent to the directories of two days, and the night's other outputs.
 submit_job() {
-  local url urls=() exclusions=()
+  local url urls=("${neighbour_urls[@]}") exclusions=()
   add_output_urls $(($1 - window_days)) $(($1 - 1))
   # The status of a published first output lists the files that its late outputs hold.
   (($2 == 0 && ${start_indexes[$1]} == 0)) || add_output_urls "$1" "$1"
@@ -467,7 +487,8 @@ get_last_output_url() {
 # Usage: record_exclusions OPTION... Other nights' commands inherit the exclusions of this night's
 # outputs. A new one gets an empty output, because the late job may fail or find no file.
 record_exclusions() {
-  local url hidden_messages=all exit_status=0 window_days=0 # Other nights are no new exclusion.
+  local url hidden_messages=all exit_status=0
+  local window_days=0 neighbour_urls=() # Other nights are no new exclusion.
   url=$(get_output_url 0 "${end_indexes[0]}")
   submit_job 0 "${end_indexes[0]}" "$@" --inherit-options "$(get_last_output_url 0)" \
     --record-exclusions || exit_status=$?
@@ -841,6 +862,7 @@ check_outputs_are_compatible() {
 find_outputs 0
 classify_day_directory
 find_first_urls
+find_neighbour_urls
 if $is_preparing; then
   for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
     find_outputs "$day_offset"

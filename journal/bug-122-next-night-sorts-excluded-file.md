@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. If `OUTPUT_URL` and `INPUT_URL` share no date, a repeat does not notice that another job has reused its `--exclude-sorted` URL, and sorts the moved output's files again; give each such job its own URL. A first output of 1.2 still excludes its neighbours at their old URLs after a move; delete the old outputs, but keep their bucket, for three nights.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. If `OUTPUT_URL` and `INPUT_URL` share no date, or 1.2 sorted the night, a repeat sorts the files of a moved `--exclude-sorted` output again unless it names the new URL, even if another job has reused the old one; always name the new URL. A first output of 1.2 still excludes its neighbours at their old URLs after a move; delete the old outputs, but keep their bucket, for three nights.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -52,7 +52,7 @@ The model tester "final2" found, on bfb08d1:
 
 Since the fix of bug 184, a dated night records each file that it leaves to another output, and such a file is refused once no output holds it. That closes find 11, a reused URL with another file of the same night, and find 5 of the model tester "operator3" (the night's own repeat, on 6491d93). The refusal of a whole job is therefore no longer needed for a neighbouring night, which closes find 2. Of that tester's other finds:
 
-- Find 6: a list of 1.2 has no holders. Each of its excluded outputs now counts as one, unless it has another night's date. Without a job id, a later commit time shows a replacement.
+- Find 6: a list of 1.2 has no holders. Each of its excluded outputs now counts as one, unless it is named like another night. Another date alone missed `urgent-2027-03-02` (find 3 of the model tester "nightly3"). The rest of that find is open: the night's own repeat gets no such refusal, because it is the way on. Without a job id, a later commit time shows a replacement.
 - Find 7, a regression: an output of another record size at a recorded URL refused the late job. It cannot hold a file of the night, so it is left out.
 - Finds 9, 10 and 14, regressions: after the outputs were copied or moved, their recorded URLs still led to the old directory. An output there hid a file with status 0, and a missing or unreadable one refused late files. An input list now has its own `output` URL, and `src/output/relocation.cc` moves the recorded URLs with it. A late output of 1.2 shows that URL by its excluded first output. Falling back to the old URL was rejected, since a night that is deleted to be sorted again would then hide its files. If one output is moved alone, the copies that it skipped are therefore refused until their holder is named.
 

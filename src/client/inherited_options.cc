@@ -221,10 +221,9 @@ Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& h
 // only an input without the date, and each such file is in the night's skipped_copies.
 bool is_nightly_output(const std::string& holder_url, const std::string& output_url,
                        const output::Manifest& manifest) {
-  const std::string date = output::find_last_date(holder_url);
   return get_first_output_url(holder_url) == get_first_output_url(output_url) ||
-         (output::is_dated_night(output_url, manifest.input_urls) && !date.empty() &&
-          date != output::find_last_date(output_url));
+         (output::is_dated_night(output_url, manifest.input_urls) &&
+          output::are_different_nights(holder_url, output_url));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <utility>
 
 #include "base/file_version.h"
 #include "base/late_output.h"
@@ -183,8 +184,12 @@ class ExcludedOutputReader {
     if (has_same_input) {
       // A night's late job must not sort the files that the night left to other outputs.
       const std::vector<proto::Exclusion> exclusions = excluded_.outputs[output_index].exclusions;
+      absl::flat_hash_set<std::string> recorded_urls;  // The loop below adds these.
+      for (const proto::SkippedCopy& copy : excluded_.outputs[output_index].skipped_copies) {
+        recorded_urls.insert(copy.output_url());
+      }
       for (const proto::Exclusion& exclusion : exclusions) {
-        if (exclusion.shares_input())
+        if (exclusion.shares_input() && !recorded_urls.contains(exclusion.output_url()))
           RS_RETURN_IF_ERROR(add_holder(relocation.relocate_url(exclusion.output_url())));
       }
     }
@@ -194,11 +199,12 @@ class ExcludedOutputReader {
           !(has_same_input || input_matcher_.is_selected(copy.file().url())) || is_held(copy))
         continue;
       copy.set_output_url(relocation.relocate_url(copy.output_url()));
-      RS_RETURN_IF_ERROR(add_holder(copy.output_url()));
+      RS_RETURN_IF_ERROR(add_recorded_holder(copy.output_url()));
       // A night that was sorted again has only its first output.
-      RS_RETURN_IF_ERROR(add_holder(std::string(get_first_output_url(copy.output_url()))));
+      const std::string first_url(get_first_output_url(copy.output_url()));
+      RS_RETURN_IF_ERROR(add_recorded_holder(first_url));
       if (is_held(copy)) continue;
-      if (is_holder_sorted_again(copy)) {
+      if (!damaged_first_urls_.contains(first_url) && is_holder_sorted_again(copy)) {
         excluded_.released_copy_urls.insert(copy.file().url());
       } else {
         orphans.files.push_back(copy.file());
@@ -235,6 +241,22 @@ class ExcludedOutputReader {
     return copy.file().has_digest() && held_checksums_.contains(copy.file().digest().checksum());
   }
 
+  // A damaged holder counts as missing, which refuses only its recorded copies. `keep` would sort
+  // those, so the job is then refused.
+  Status add_recorded_holder(const std::string& url) {
+    if (request_.input_options().duplicate_files() == proto::DUPLICATES_KEEP)
+      return add_holder(url);
+    RefusalList earlier_refusals = std::exchange(refusals_, {});
+    Status status = add_holder(url);
+    if (status.ok()) status = refusals_.get_status();
+    refusals_ = std::move(earlier_refusals);
+    if (status.ok() || absl::IsUnavailable(status)) return status;
+    notices_.push_back(fmt::format("output={} counts as missing: {}", url, get_message(status)));
+    absent_urls_.insert(url);
+    damaged_first_urls_.emplace(get_first_output_url(url));
+    return {};
+  }
+
   // Ignores an absent output, and one of another record size, which has reused the URL.
   Status add_holder(const std::string& url) {
     if (absent_urls_.contains(url) || urls_.contains(url)) return {};
@@ -257,6 +279,7 @@ class ExcludedOutputReader {
   // Includes the job's own output, which a shell pattern matches when the command is repeated.
   absl::flat_hash_set<std::string> urls_;
   absl::flat_hash_set<std::string> absent_urls_;
+  absl::flat_hash_set<std::string> damaged_first_urls_;  // Of the nights with a damaged holder.
   ExcludedOutputs excluded_;
   absl::flat_hash_set<uint64_t> held_checksums_;  // Of the first indexed_output_count_ outputs.
   size_t indexed_output_count_ = 0;

@@ -81,7 +81,6 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
                                                                  context, listing.notices));
   if (lists.ByteSizeLong() > 0) *listing.provenance.mutable_inherited_lists() = std::move(lists);
   inherit_origins(selection.outputs, all_sources, listing.provenance);
-  absl::flat_hash_set<size_t> copy_hashes;
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];
     if (!selection.outputs[index].is_whole) {
@@ -94,12 +93,7 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
       *listing.provenance.add_inherited_sources() = std::move(file);
     }
     for (proto::SkippedCopy& copy : sources.skipped_copies) {
-      // Consecutive nights record the same files of an input that they share.
-      if (copy_hashes
-              .insert(absl::HashOf(copy.file().url(), copy.file().digest().checksum(),
-                                   copy.output_url()))
-              .second)
-        *listing.provenance.add_skipped_copies() = std::move(copy);
+      *listing.provenance.add_skipped_copies() = std::move(copy);
     }
     for (const std::string& url : sources.unknown_urls) {
       listing.provenance.add_unknown_source_urls(url);

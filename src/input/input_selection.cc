@@ -277,6 +277,7 @@ Result<std::vector<output::OutputSources>> read_all_sources(std::span<const List
                                                             RefusalList& refusals) {
   std::vector<output::OutputSources> all_sources;
   ListingBudget budget;
+  absl::flat_hash_set<size_t> copy_hashes;
   for (const ListedOutput& output : outputs) {
     if (output.manifest.record_size != record_size) {
       refusals.add_refusal(output.url, "its manifest has record_size={}, not record_size={}",
@@ -292,6 +293,15 @@ Result<std::vector<output::OutputSources>> read_all_sources(std::span<const List
     for (const proto::SourceFile& file : sources->files) {
       RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
     }
+    // Consecutive nights record the same files of an input that they share.
+    std::erase_if(sources->skipped_copies, [&](const proto::SkippedCopy& copy) {
+      return output.is_whole &&
+             !copy_hashes
+                  .insert(absl::HashOf(copy.file().url(), copy.file().digest().checksum(),
+                                       copy.output_url()))
+                  .second;
+    });
+    sources->skipped_copies.shrink_to_fit();
     all_sources.push_back(*std::move(sources));
   }
   return all_sources;

@@ -198,6 +198,7 @@ class SortedExclusion {
     proto::SourceFile& content = *copy.mutable_file() = proto::make_source_file(file);
     content.set_size_bytes(source.file->size_bytes());
     if (source.file->has_digest()) *content.mutable_digest() = source.file->digest();
+    if (source.file->url() != file.url()) renamed_contents_.insert(get_content_key(content));
   }
 
   // A sibling is a source of the holder's night that this input lacks, so that it probably stays
@@ -263,9 +264,15 @@ class SortedExclusion {
         recorded_contents.insert(get_content_key(copy.file()));
       }
     }
+    // The next night records a file that stays in an input which both nights share.
+    const auto is_shared_file = [&](const proto::SkippedCopy& copy) {
+      return !renamed_contents_.contains(get_content_key(copy.file())) &&
+             output::are_different_nights(copy.output_url(), request_.output_url());
+    };
     return is_late_job &&
            std::ranges::any_of(selection_.provenance.skipped_copies(), [&](const auto& copy) {
-             return !recorded_contents.contains(get_content_key(copy.file()));
+             return !recorded_contents.contains(get_content_key(copy.file())) &&
+                    !is_shared_file(copy);
            });
   }
 
@@ -419,6 +426,8 @@ class SortedExclusion {
   absl::flat_hash_set<std::string> held_output_urls_;
   absl::flat_hash_set<std::string> refused_output_urls_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;
+  // Of the skipped_copies whose source has another URL.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> renamed_contents_;
   absl::flat_hash_set<size_t> sorted_name_hashes_;  // Of the files that equal a source.
   // By URL without .gz or .zst.
   absl::flat_hash_map<std::string_view, proto::InputFile*> unmatched_files_;

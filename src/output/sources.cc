@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <map>
@@ -207,6 +208,16 @@ std::string find_last_date(const std::string& url) {
     date = match->str();
   }
   return date;
+}
+
+bool are_different_nights(const std::string& url, const std::string& other_url) {
+  const auto remove_digits = [](const std::string& output_url) {
+    std::string name = storage::get_base_name(get_first_output_url(output_url));
+    std::erase_if(name, absl::ascii_isdigit);
+    return name;
+  };
+  return remove_digits(url) == remove_digits(other_url) &&
+         find_last_date(url) != find_last_date(other_url);
 }
 
 std::optional<std::string> get_range_output_url(std::string_view url) {

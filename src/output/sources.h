@@ -48,6 +48,10 @@ bool is_dated_night(const std::string& output_url, const auto& input_urls) {
   });
 }
 
+// Whether these are outputs of two nights of one series: their dates differ, and their names
+// differ only in digits.
+bool are_different_nights(const std::string& url, const std::string& other_url);
+
 // Returns the URL of the output that `url` would belong to, if it is named like a range file.
 std::optional<std::string> get_range_output_url(std::string_view url);
 

@@ -19,9 +19,9 @@ def nights(cluster):
     return Nights(cluster)
 
 
-def sort_shared_night(nights, day, expected_status=0):
+def sort_shared_night(nights, day, expected_status=0, *options):
     """With a window of one night and the undated input scans/shared."""
-    return nights.sort_day(day, "--input", nights.storage.get_url("scans/shared"),
+    return nights.sort_day(day, "--input", nights.storage.get_url("scans/shared"), *options,
                            expected_status=expected_status, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
 
 
@@ -64,6 +64,47 @@ def test_file_of_an_undated_input_is_refused_once_its_night_is_deleted(nights):
     nights.storage.delete_file("scans/shared/x.dat")
     sort_shared_night(nights, DAYS[2])
     nights.check_outputs()
+
+
+def test_night_that_excludes_a_merged_output_skips_the_files_of_its_neighbours(nights):
+    for day in DAYS[:2]:
+        nights.deliver_file("shared", f"{day[-1]}.dat")
+        sort_shared_nights(nights, [day])
+    merge_outputs(nights, DAYS[:1], "sorted/month")
+    nights.delete_output(DAYS[0])
+    nights.storage.delete_directory(f"scans/{DAYS[0]}")
+    nights.deliver_file(DAYS[2], "a.dat")
+    for _ in range(2):
+        sort_shared_night(nights, DAYS[2], 0, "--exclude-sorted",
+                          nights.storage.get_url("sorted/month"))
+    sort_shared_nights(nights, DAYS[3:4])
+    nights.check_outputs()
+    assert nights.list_outputs() == [*DAYS[1:4], "month"]
+
+
+@pytest.mark.parametrize("name", ["_inputs.json", "_manifest.json"])
+def test_damaged_holder_outside_the_window_refuses_only_its_files(nights, name):
+    nights.deliver_file("shared", "x.dat")
+    nights.storage.write_file("scans/shared/empty.dat", b"")
+    sort_shared_nights(nights, DAYS[:3])
+    path = f"sorted/{DAYS[0]}/{name}"
+    content = nights.storage.read_file(path)
+    nights.storage.write_file(path, content[:-5])
+    nights.deliver_file(DAYS[3], "a.dat")
+    assert "x.dat: may already be sorted" in sort_shared_night(nights, DAYS[3], 2).stderr
+    nights.storage.delete_file("scans/shared/x.dat")
+    nights.deliver_file(DAYS[2], "late.dat")
+    sort_shared_night(nights, DAYS[3])
+    nights.storage.write_file(path, content)
+    nights.check_outputs()
+
+
+def test_repeat_publishes_no_output_for_an_undated_file_of_the_next_night(nights):
+    for day in DAYS[:2]:
+        nights.deliver_file("shared", f"{day[-1]}.dat")
+        sort_shared_nights(nights, [day])
+    sort_shared_night(nights, DAYS[0])
+    assert nights.list_outputs() == DAYS[:2]
 
 
 def test_night_that_is_sorted_again_keeps_its_file_of_an_undated_input(nights):
@@ -175,12 +216,17 @@ def convert_input_list_to_release_1_2(nights, day):
     nights.storage.write_file(path, content + checksum + b'"\n}\n')
 
 
-def test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed(nights):
-    sort_night_with_urgent_file(nights)
+@pytest.mark.parametrize("name", ["urgent", f"urgent-{DAYS[1]}"])
+def test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed(nights, name):
+    nights.deliver_file(DAYS[0], "a.dat")
+    sort_urgent_file(nights, DAYS[0], "first.dat")
+    directory = nights.storage.root / "sorted" / name
+    (nights.storage.root / "sorted/urgent").rename(directory)
+    sort_first_night(nights, name)
     convert_input_list_to_release_1_2(nights, DAYS[0])
-    move_urgent_output(nights)
+    directory.rename(nights.storage.root / "sorted/billed")
     nights.deliver_file(DAYS[1], "a.dat")
-    assert "sorted/urgent, which is missing" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    assert f"{name}, which is missing" in nights.sort_day(DAYS[1], expected_status=4).stderr
     sort_first_night(nights, "billed")
     nights.deliver_file(DAYS[0], "late.dat")
     nights.sort_day(DAYS[1])
