@@ -218,52 +218,43 @@ bool LossMonitor::is_present(const ModelWorker& worker) const {
   return worker.get_process()->is_alive && workers_[worker.get_node()].absent_epochs.empty();
 }
 
-// Returns, by node, whether the disk has had at most a fifth of the median speed since the sample
-// at `sample_index`. Only holders serve, but every worker probes its disk, so both medians count.
-std::vector<bool> LossMonitor::find_slow_disks(size_t sample_index) const {
-  std::vector<double> work_ms;
-  std::vector<double> worker_work_ms;
-  std::vector<double> holder_work_ms;
-  for (const auto& worker : world_.workers) {
-    work_ms.push_back(worker->get_hardware().disk.get_work_time() -
-                      disk_work_times_ms_[sample_index][worker->get_node()]);
-    if (!is_present(*worker)) continue;
-    worker_work_ms.push_back(work_ms.back());
-    if (has_runs(*worker)) holder_work_ms.push_back(work_ms.back());
-  }
-  const double median_ms = std::max(compute_median(worker_work_ms), compute_median(holder_work_ms));
-  std::vector<bool> is_slow;
-  is_slow.reserve(work_ms.size());
-  for (const double own_ms : work_ms)
-    is_slow.push_back(median_ms > 0 && std::floor(kSlowFactor * own_ms) <= std::ceil(median_ms));
-  return is_slow;
-}
-
 void LossMonitor::sample_disks() {
-  if (!disk_work_times_ms_.empty()) {
-    const std::vector<bool> is_slow = find_slow_disks(disk_work_times_ms_.size() - 1);
-    for (Node node = 0; node < workers_.size(); ++node) {
-      int64_t& duration_ms = workers_[node].slow_duration_ms;
-      duration_ms = is_slow[node] ? duration_ms + kSampleIntervalMs : 0;
-    }
+  size_t present_count = 0;
+  size_t stalled_count = 0;
+  for (const auto& worker : world_.workers) {
+    present_count += is_present(*worker) ? 1 : 0;
+    stalled_count += is_present(*worker) && worker->get_hardware().disk.is_stalled() ? 1 : 0;
   }
-  std::vector<double>& times_ms = disk_work_times_ms_.emplace_back();
-  for (const auto& worker : world_.workers)
-    times_ms.push_back(worker->get_hardware().disk.get_work_time());
-  if (std::ssize(disk_work_times_ms_) > 2 + kSlowWindowMs / kSampleIntervalMs)
-    disk_work_times_ms_.pop_front();
-}
-
-// A holder is slow if it has reads to serve, and its disk has been slow in every sample of
-// kSlowDurationMs, or on average over at least kSlowWindowMs.
-void LossMonitor::find_slow_holders() {
-  if (disk_work_times_ms_.empty()) return;
-  const std::vector<bool> is_slow_on_average = find_slow_disks(0);
   for (const auto& worker : world_.workers) {
     WorkerHistory& history = workers_[worker->get_node()];
+    const ModelResource& disk = worker->get_hardware().disk;
+    std::deque<double>& times_ms = history.disk_work_times_ms;
+    const bool is_lone_stall = !times_ms.empty() && disk.get_work_time() == times_ms.back() &&
+                               2 * stalled_count <= present_count;
+    history.lone_stall_ms = is_lone_stall ? history.lone_stall_ms + kSampleIntervalMs : 0;
+    times_ms.push_back(disk.get_work_time());
+    if (std::ssize(times_ms) > 2 + kSlowWindowMs / kSampleIntervalMs) times_ms.pop_front();
+  }
+}
+
+// A holder is slow if it has reads to serve, and its disk has had at most a fifth of the median
+// holder's speed over at least kSlowWindowMs. Its probe shows a stall even without other holders.
+void LossMonitor::find_slow_holders() {
+  const auto get_work_ms = [&](ModelWorker& worker) {
+    const std::deque<double>& times_ms = workers_[worker.get_node()].disk_work_times_ms;
+    return times_ms.empty() ? 0 : worker.get_hardware().disk.get_work_time() - times_ms.front();
+  };
+  std::vector<double> holder_work_ms;
+  for (const auto& worker : world_.workers) {
+    if (is_present(*worker) && has_runs(*worker)) holder_work_ms.push_back(get_work_ms(*worker));
+  }
+  const double median_ms = compute_median(holder_work_ms);
+  for (const auto& worker : world_.workers) {
+    WorkerHistory& history = workers_[worker->get_node()];
+    const bool is_behind =
+        median_ms > 0 && std::floor(kSlowFactor * get_work_ms(*worker)) <= std::ceil(median_ms);
     const bool is_slow =
-        worker->has_pending_read() &&
-        (history.slow_duration_ms >= kSlowDurationMs || is_slow_on_average[worker->get_node()]);
+        worker->has_pending_read() && (is_behind || history.lone_stall_ms >= kSlowDurationMs);
     if (!std::exchange(history.is_slow, is_slow) && is_slow)
       world_.record_event("holder_is_slow", fmt::format("node={}", worker->get_node()));
     record_relocatable_runs(worker->get_node());

@@ -67,7 +67,8 @@ class LossMonitor {
     Outage inbound_outage;
     Outage outbound_outage;
     Outage stall;
-    int64_t slow_duration_ms = 0;  // Of the last samples in which its disk was slow.
+    std::deque<double> disk_work_times_ms;  // Recent samples of the disk's work clock.
+    int64_t lone_stall_ms = 0;  // How long its disk has been stalled while most were not.
     bool is_slow = false;
     std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
@@ -80,7 +81,6 @@ class LossMonitor {
   void handle_timer();
   void update_worker(Node node);
   bool is_present(const ModelWorker& worker) const;
-  std::vector<bool> find_slow_disks(size_t sample_index) const;
   void sample_disks();
   void find_slow_holders();
   void check_large_workers();
@@ -96,7 +96,6 @@ class LossMonitor {
   int64_t large_worker_absence_ms_ = 0;  // When last no large worker was usable.
   std::set<std::string> job_ids_without_large_worker_;
   std::vector<WorkerHistory> workers_;
-  std::deque<std::vector<double>> disk_work_times_ms_;  // Recent samples of each disk's work clock.
 };
 
 }  // namespace rangesort::simulation

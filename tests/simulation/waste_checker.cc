@@ -69,6 +69,7 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   if (history.attempt_count > history.loss_count) world_.losses.handle_repeated_assignment();
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
   job.input_bytes = std::max(job.input_bytes, record.input_bytes());
+  history.optional_attempt_bytes.resize(history.count_optional_attempts());
   ++history.attempt_count;
   if (history.count_optional_attempts() > history.optional_attempt_bytes.size())
     history.optional_attempt_bytes.push_back(history.attempt_bytes.back());
