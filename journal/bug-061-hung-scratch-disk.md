@@ -52,4 +52,6 @@ A task can wait 30 s for a worker whose disk has just hung. A job that needs a p
 
 At first, any number of disks could hang. Each stall of a majority waits out the documented 5 minutes, and several in a row exceeded the simulator's 900 s, so at most half of them hang now.
 
-One of seeds 2,001 to 4,000 still exceeds that time (3283, on the commit that fixes bug 181). With 20 of 40 disks hung, stalled holders were found in waves 5 minutes apart, and the job had a `blocked_reason` meanwhile. The cause is not established; most of the remaining holders may have been hung each time.
+One of seeds 2,001 to 4,000 still exceeded that time (3283, on the commit that fixes bug 181). With 20 of 40 disks hung, stalled holders were found in waves 5 minutes apart, and the job had a `blocked_reason` meanwhile. Reducers ask only some holders at a time, and each newly asked one started the 5 minutes again. A holder whose probe has been late for that long is now stalled after 30 s without a byte (`HungMajorityTest.DelaysTheJobOnlyOnce`).
+
+Two more faults showed in capacity seeds. A pause of the coordinator counted toward the 30 s of a shortage (265, once `plan_impossible` was accepted only while no large worker is usable; `ShortageTest.PauseOfTheCoordinatorDoesNotCount`). And the brief retries of a failing map counted as progress, so a job that waited for a hung worker had no `blocked_reason` (92000001; `FailingTaskTest.BriefRetriesAreNoProgress`).

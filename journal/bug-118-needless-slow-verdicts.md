@@ -1,27 +1,54 @@
 # Bug 118: wrong or forgotten slow verdicts redo surviving runs
 
-State: open
+State: partly fixed
 
-Known issue: With slow disks, surviving runs can be redone beyond the 5% budget: after a takeover, after a brief stop of the job, or if most disks are equally slow. The output is correct; drain a worker whose disk stays slow.
+Known issue: A slowdown of all workers can still rerun a few maps: if it shows on one worker or one rerun first, or if a large write backlog delays a rebalancing query for 30 s. A slow verdict can come early or among mostly slow disks, and backups of underestimated compressed files on a faulty host can exceed the 5% budget. The output is correct, and there is nothing to do.
 
 Found by the model tester that reviewed the fault tests, on 2b3457f, with the simulator.
 
 ## Symptom
 
-Seeds exceeded the budget for optional work by a factor of 1.5 to 2.4. All of them finished with a correct output.
+Seeds exceeded the budget for optional work by a factor of up to 2.4. All of them finished with a correct output.
 
-## Cause
+## Cause and fix
 
-- A slow verdict is not logged. After a takeover or a new plan, a map skips the runs on the slow holder, and they move again.
-- `serving_monitor.cc` counts a gap of up to 2 s, in which the job was stopped, as slowness.
-- A busy holder can be found slow among equally slow disks.
+A change of the scheduler gives a seed another run, so each cause has a test in `src/scheduler/repeated_work_test.cc` that failed before its fix. The seeds are those of 2b3457f.
 
-## Fix
+| Cause | Seeds | Fix | Test |
+|---|---|---|---|
+| A takeover or a new session forgot a slow verdict. A map skipped the holder's runs, which then moved. | 12049960, 15021310, 16025567, 91005796 | The log has the verdict, for that process and 60 s. | `SuccessorKnowsTheVerdictUntilItExpires`, `VerdictOutlastsTheSessionButNotTheProcess` |
+| A repeated map ran on a stalled disk, or skipped its runs, before any verdict was logged. | 15010692, 22016395 | It avoids a worker with a late probe, and skips none of its runs. | `RepeatedMapNeitherUsesNorReliesOnADiskWithALateProbe` |
+| A stop of the job under 2 s counted as slowness: a verdict after 3 s. | 21037817 | A missed comparison restarts the time. | `BriefStopOfTheJobDoesNotHastenIt` |
+| Idle holders kept their rates from before a slowdown of all disks. | 18030220, 91006300 | Half of the holders must have been faster since this one fell behind. A late probe, or 5 minutes, also suffice. | `EarlierRatesOfIdleHoldersAreNoEvidence` |
+| A verdict moved runs for 2 s after the slowness. | 4601, 20005361 | It lasts one heartbeat interval. | `EndsWithTheSlowness` |
+| A successor did not wait for a worker whose arrival was not yet logged. | 18009998 | Such a worker gets no map or reduce. | `WorkerGetsNoReduceUntilItsArrivalIsDurable` |
+| Results that arrived after a job had stopped were dropped, and no inventory repeats that of a map without new runs. | 91002134 | The job's next execution gets them. | `ResultThatArrivesAfterTheJobFailedIsKeptForItsResumption` |
+| A stream's backup was charged at its estimate. | 969, 91001967; 92002974 and 92032336, later | It takes half of the budget, or on a faulty host counts as the largest task, until its true size is charged. | `StreamsOfUnknownSizeGetTwoBackupsUntilTheirSizeIsKnown`, `ManyOverdueStreamsGetTwoBackupsUnlessTheirWorkersAreSlow`, `BackupIsChargedAtItsTrueSizeWhenRangesRaiseTheBudget` |
+| Reduces yielded their memory to reruns, and stopped reporting an unreachable holder. It seemed recovered, and the reruns started twice. | `combined-faults` 4, later | A rerun continues while any reducer reports the holder. | `RerunsContinueWhileOneReducerStillReportsIt` |
 
-Not attempted yet.
+The model tester "review3" found a regression of the second fix: a new process counted as evidence that disks work before its first probe. Its heartbeats again report that probe as late, and only its `Hello` does not (`ProbeTimerTest`). It also showed that a first form of the charge, as the largest task, let five underestimated streams get backups.
 
-## Tests
+## Open causes
 
-`KnownBugTest.BriefStopOfTheJobDoesNotHastenASlowVerdict` is an expected failure for the second cause: the verdict comes after 3.1 s instead of 5 s. It passes with `max_tick_gap` as the limit of the gap. The other two causes have no test.
+`tests/known_bugs/test_known_repeated_work.py` has an expected failure for each but the last.
 
-A first form ran nine seeds of the report. All of them passed once each submission made one more storage call, since that gives a seed another run. They do not show that anything is fixed.
+- CPU saturation delays one worker's heartbeat by 2 s before any other's (401005, 21042485). That is the evidence of a paused worker.
+- The rerun of a deleted run is the only task that can progress when all workers slow down, and gets a backup (21016860, 15069759, 15071286, 15097515, 22037508). That is the evidence of a slow worker. Without the backup, every reduce would wait for a slow one.
+- On equally slow disks, a query waits 30 s behind the writes of a large map, and its holder counts as stalled (91020165). A timely probe cannot rule that out, because it reads only the first scratch disk.
+- A disk that is behind on writes and then stalls is slow 3.6 s after the stall (92011190).
+- One of two slow disks among three is found slow (92027966). The cause is not established; an idle holder's last rate may be too high.
+- Underestimated streams on a faulty host can exceed the budget. Charging half of it there too would be exact, but a job of many gzip files would replace a slow host one map at a time.
+
+## The checker
+
+- A disk is slow at a fifth of the median holder's speed over 5.5 s, or after a stall of 4.4 s that most workers do not share, which is the manual's rule of the probe. It was compared with the fastest disk, and slow after a stall of 3.5 s. Absent workers are not counted (92011305).
+- That is also evaluated at each repeated assignment, since a read may be pending only between two samples (22016395).
+- An attempt has its true size. An optional one keeps its own: a later, required attempt of a file that had grown was charged in its place (91001001).
+- A run continues after it exceeds the budget or the time limit, so that its output is checked.
+
+## Cost
+
+- One log record for each slow holder, every 30 s. `slow_verdicts` is an optional field of the log and the snapshot. `Hello` has a new field.
+- A worker's first map or reduce waits for one log write, and so does not start while the log is unwritable.
+- If all reduces wait for a holder that becomes slow, and its probe is on time, the verdict waits until the others serve again.
+- Until a worker is known to be faulty, at most two compressed files have a backup at one time, and none once half of the budget is spent.

@@ -263,10 +263,11 @@ TEST(SlowHolderTest, VerdictOutlastsTheSessionButNotTheProcess) {
 TEST(SlowHolderTest, RepeatedMapNeitherUsesNorReliesOnADiskWithALateProbe) {
   for (const bool is_probe_late : {false, true}) {
     StreamJob job(StreamJob::create_state({10}), 2);
-    proto::Hello hello;  // Maps are assigned before the first heartbeat.
+    proto::Hello hello;
     hello.set_is_scratch_probe_late(is_probe_late);
     job.disconnect_worker(0);
     job.connect_worker(0, "first", hello);
+    job.get_worker(0).heartbeat.set_is_scratch_probe_late(true);  // As before any first probe.
     job.add_inventory(0);
     job.run_for(kPolicy.tick_interval);
     EXPECT_EQ(job.get_attempts_on(is_probe_late ? 1 : 0).size(), 1);
@@ -297,6 +298,30 @@ TEST(StreamBudgetTest, StreamsOfUnknownSizeGetTwoBackupsUntilTheirSizeIsKnown) {
   }
 }
 
+TEST(StreamBudgetTest, ManyOverdueStreamsGetTwoBackupsUnlessTheirWorkersAreSlow) {
+  for (const bool are_workers_slow : {false, true}) {
+    StreamJob job(StreamJob::create_state(std::vector<uint64_t>(100, 10)), 120);
+    for (uint32_t index = 0; index < 100; ++index) job.start_map(index, index);
+    job.run_for(1s);
+    for (uint32_t index = 0; index < 95; ++index) job.finish_map(index, 10);
+    for (const WorkerIndex index : {95, 96, 98}) {  // One on each host.
+      if (are_workers_slow) job.cluster.health.mark_slow(index, 1min);
+    }
+    job.run_for(5s);
+    EXPECT_EQ(job.cluster.attempts.get_attempt_count(), 5 + (are_workers_slow ? 5 : 2));
+  }
+}
+
+TEST(ReservationTest, RunningJobReleasesTheUnspentRest) {
+  Scenario scenario(100, 2, 100);  // The budget is 10 runs.
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(3s);
+  scenario.workers[0].is_silent = false;
+  scenario.run_for(3s);
+  ASSERT_EQ(scenario.count_map_reruns(), 2);
+  EXPECT_EQ(scenario.logged_optional_bytes, 2 * Scenario::kRecordsPerRun * kRecordSize);
+}
+
 bool try_charge_durably(StreamJob& job, uint64_t size_bytes, bool is_trial = false) {
   if (job.execution->budget.try_charge(size_bytes, is_trial)) return true;
   job.context.handle_log_durable(job.context.get_last_sequence());
@@ -308,6 +333,19 @@ TEST(StreamBudgetTest, SmallBackupAndAnImmediateTakeoverLeaveBudgetForATrial) {
   ASSERT_TRUE(try_charge_durably(job, 1));
   StreamJob successor(job.context.get_state(), 0);
   EXPECT_TRUE(try_charge_durably(successor, 1000 * kRecordSize, /*is_trial=*/true));
+}
+
+TEST(StreamBudgetTest, BackupIsChargedAtItsTrueSizeWhenRangesRaiseTheBudget) {
+  StreamJob job(StreamJob::create_state({10, 10}), 3);
+  for (uint32_t index = 0; index < 2; ++index) job.start_map(index, index);
+  job.run_for(1s);
+  job.finish_map(0, 10);
+  job.run_for(5s);
+  ASSERT_EQ(job.cluster.attempts.get_attempt_count(), 2);
+  job.finish_map(1, 1000);
+  job.execution->budget.add_task(2000 * kRecordSize);
+  EXPECT_TRUE(try_charge_durably(job, 3000 * kRecordSize));
+  EXPECT_FALSE(try_charge_durably(job, 1));
 }
 
 TEST(StreamBudgetTest, LaterExecutionsForfeitNothingAndRenewNothing) {
@@ -356,6 +394,65 @@ TEST(StreamTrialTest, StreamThatEndsSoonGetsNoTrial) {
   start_stream_among_slow_workers(job, /*restarts_execution=*/false);
   job.run_for(50s, /*fraction_per_second=*/1.0 / 55);
   EXPECT_EQ(job.cluster.attempts.get_attempt_count(), 1);
+}
+
+// The reruns take the memory of reduces, which then stop reporting the holder.
+TEST(UnreachableHolderTest, RerunsContinueWhileOneReducerStillReportsIt) {
+  Scenario scenario(4, 10);  // The budget is 2 of 40 runs.
+  for (ScenarioWorker& worker : scenario.workers) worker.map_duration = 20s;
+  const auto set_reporters = [&](const std::set<size_t>& reporters) {
+    for (size_t index = 1; index < 4; ++index) {
+      scenario.workers[index].unreachable_holders.clear();
+      if (reporters.contains(index)) scenario.workers[index].unreachable_holders.insert(0);
+    }
+  };
+  set_reporters({1, 2, 3});
+  scenario.run_for(4500ms);
+  ASSERT_EQ(scenario.count_map_reruns(), 2);
+  set_reporters({1});
+  scenario.run_for(5s);
+  ASSERT_EQ(scenario.get_worker_status(0).problem(), "");
+  set_reporters({1, 2, 3});
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+}
+
+// Reducers ask only some holders at a time, so they find the hung ones in turn.
+TEST(HungMajorityTest, DelaysTheJobOnlyOnce) {
+  Scenario scenario(5);
+  for (ScenarioWorker& worker : scenario.workers) worker.busy_fraction = 0;
+  for (const size_t index : {0, 1, 2}) {
+    scenario.workers[index].heartbeat.set_is_scratch_probe_late(true);
+    scenario.workers[index].serving_rate = 0;
+  }
+  scenario.workers[0].busy_fraction = 1;
+  scenario.run_for(290s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(20s);
+  ASSERT_EQ(scenario.count_map_reruns(), 2);
+  scenario.workers[1].busy_fraction = 1;
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_map_reruns(), 4);
+}
+
+// Otherwise a job that waits for a hung worker would have no blocked_reason.
+TEST(FailingTaskTest, BriefRetriesAreNoProgress) {
+  StreamJob job(StreamJob::create_state({10}), 1);
+  TaskSet& tasks = job.maps->get_tasks();
+  job.run_for(1s);
+  const Instant progress_time = tasks.get_progress_time();
+  const std::string attempt_id = job.get_attempts_on(0).at(0)->identity.attempt_id();
+  proto::TaskFailure failure;
+  failure.set_cause(proto::TaskFailure::INPUT_UNREADABLE);
+  tasks.handle_failure(*job.cluster.attempts.remove_attempt(job.get_worker(0), attempt_id),
+                       failure);
+  job.run_for(1s);
+  ASSERT_GT(job.get_attempts_on(0).at(0)->progress.fraction, 0);
+  EXPECT_EQ(tasks.get_progress_time(), progress_time);
+  job.run_for(2s);
+  EXPECT_GT(tasks.get_progress_time(), progress_time);
 }
 
 TEST(ShortageTest, PauseOfTheCoordinatorDoesNotCount) {

@@ -132,6 +132,7 @@ class Scenario {
   }
 
   std::vector<ScenarioWorker> workers;
+  uint64_t logged_optional_bytes = 0;
 
  private:
   static constexpr int64_t kStartUnixMs = 1'800'000'000'000;
@@ -298,6 +299,8 @@ class Scenario {
   void apply_effects() {
     for (const Effect& effect : scheduler_.take_effects()) {
       if (const auto* append = std::get_if<AppendRecord>(&effect)) {
+        if (append->record.has_optional_bytes())
+          logged_optional_bytes = append->record.optional_bytes();
         scheduler_.handle_log_durable(append->sequence);
       } else if (const auto* operation = std::get_if<OutputOperation>(&effect)) {
         // The commit never completes, so that a test can inspect a job whose ranges are done.

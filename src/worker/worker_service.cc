@@ -95,7 +95,8 @@ WorkerService::WorkerService(WorkerOptions options, net::ClusterSecret secret)
     : options_(std::move(options)),
       secret_(std::move(secret)),
       memory_layout_(compute_memory_layout(options_.memory_bytes, options_.thread_count)),
-      incarnation_(generate_random_id()) {}
+      incarnation_(generate_random_id()),
+      probe_timer_(2 * kMaintenancePeriod) {}
 
 Status WorkerService::parse_addresses() {
   RS_ASSIGN_OR_RETURN(coordinator_addresses_,
@@ -201,11 +202,7 @@ void WorkerService::maintain_scratch() {
   delete_expired_runs();
   scratch_->retry_deletions();
   scratch_->measure_capacity();
-  if (scratch_->probe_disk()) probe_time_ = std::chrono::steady_clock::now();
-}
-
-bool WorkerService::is_probe_late() const {
-  return std::chrono::steady_clock::now() - probe_time_.load() > 2 * kMaintenancePeriod;
+  if (scratch_->probe_disk()) probe_timer_.record_answer();
 }
 
 Result<proto::Hello> WorkerService::create_hello(const net::Address& local_address) {
@@ -227,7 +224,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_arena_bytes(memory_layout_.arena_bytes);
   hello.set_max_task_count(memory_layout_.slot_count);
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
-  hello.set_is_scratch_probe_late(is_probe_late());
+  hello.set_is_scratch_probe_late(probe_timer_.is_overdue());
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());
   for (const uint64_t id : runs_->get_run_set_ids()) hello.add_stored_run_set_ids(id);
@@ -245,7 +242,7 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   const fetch::ServingTotals serving = fetch_server_->get_totals();
   heartbeat.set_served_bytes(serving.served_bytes);
   heartbeat.set_serving_busy_ms(serving.busy_time / std::chrono::milliseconds(1));
-  heartbeat.set_is_scratch_probe_late(is_probe_late());
+  heartbeat.set_is_scratch_probe_late(probe_timer_.is_late());
   executor_->add_progress(heartbeat);
   return message;
 }

@@ -11,6 +11,7 @@
 #include "fetch/fetch_server.h"
 #include "worker/coordinator_link.h"
 #include "worker/maintenance_thread.h"
+#include "worker/probe_timer.h"
 #include "worker/task_executor.h"
 #include "worker/worker.h"
 
@@ -39,7 +40,6 @@ class WorkerService final : private SessionHandler {
   Status create_components();
   Status start_fetch_server(const net::Address& address);
   void maintain_scratch();
-  bool is_probe_late() const;
   void delete_expired_runs();
 
   Result<proto::Hello> create_hello(const net::Address& local_address) override;
@@ -78,8 +78,7 @@ class WorkerService final : private SessionHandler {
   std::atomic<std::chrono::seconds> run_retention_{};
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
 
-  // Until its first probe, a worker is no evidence that other disks work.
-  std::atomic<std::chrono::steady_clock::time_point> probe_time_{std::chrono::steady_clock::now()};
+  ProbeTimer probe_timer_;
 
   // Each uses only those before it.
   Outbox outbox_;

@@ -94,6 +94,7 @@ void ModelWorker::start_process() {
   if (disk_.worker_id.empty()) disk_.worker_id = fmt::format("{}-{:.6}", node_, world_.draw_id());
   memory_.incarnation = world_.draw_id();
   memory_.arena.free_bytes = get_arena_bytes();
+  memory_.start_ms = world_.loop.get_time();
   handle_timer();
 }
 
@@ -221,7 +222,8 @@ void ModelWorker::open_session() {
   hello.set_arena_bytes(get_arena_bytes());
   hello.set_max_task_count(layout_.slot_count);
   hello.set_scratch_free_bytes(get_scratch_free_bytes());
-  hello.set_is_scratch_probe_late(!try_probe_disk());
+  hello.set_is_scratch_probe_late(!try_probe_disk() &&
+                                  world_.loop.get_time() - memory_.start_ms > kProbeTimeoutMs);
   hello.set_highest_epoch(disk_.highest_epoch);
   for (const ModelTask& task : memory_.tasks) {
     *hello.add_running_attempts() = task.get_task().attempt();

@@ -127,6 +127,7 @@ class ModelWorker {
     uint64_t served_bytes = 0;
     int64_t serving_busy_ms = 0;
     int64_t serving_update_ms = 0;
+    int64_t start_ms = 0;
     int64_t probe_ms = 0;  // When the disk last answered.
   };
 

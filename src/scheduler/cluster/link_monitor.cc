@@ -86,7 +86,7 @@ void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count,
                                                ? kPolicy.exclusion_duration
                                                : kPolicy.report_lifetime);
   });
-  const std::map<WorkerIndex, Peers> peers_by_holder = attribute_failures(worker_count);
+  peers_by_holder_ = attribute_failures(worker_count);
   std::set<WorkerIndex> failing_holders;
   for (const auto& [ends, reports] : reports_) {
     if (reports.is_holder_at_fault && is_current(reports)) failing_holders.insert(ends.second);
@@ -101,7 +101,7 @@ void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count,
 
   std::map<WorkerIndex, size_t> failure_counts;  // By reducer.
   for (auto& [ends, reports] : reports_) {
-    const Peers& reducers = peers_by_holder.at(ends.second);
+    const Peers& reducers = peers_by_holder_.at(ends.second);
     const bool is_holder_busy =
         !is_majority(reducers.count, reducer_count) && serving_.is_delivering(ends.second);
     const bool is_confirmed =

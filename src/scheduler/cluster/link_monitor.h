@@ -34,6 +34,8 @@ class LinkMonitor {
   void update_health_states(size_t worker_count, size_t holder_count, size_t reducer_count);
 
   State get_state(WorkerIndex index) const;
+  // Whether a reducer has failed to reach the holder, whichever end that is attributed to.
+  bool is_reported(WorkerIndex holder) const { return peers_by_holder_.contains(holder); }
   // Whether most holders are unreachable.
   bool is_failure_widespread() const { return timer_.is_widespread(); }
 
@@ -62,6 +64,7 @@ class LinkMonitor {
   const ServingMonitor& serving_;
   FaultTimer timer_;
   std::map<std::pair<WorkerIndex, WorkerIndex>, Reports> reports_;  // By (reducer, holder).
+  std::map<WorkerIndex, Peers> peers_by_holder_;                    // At the last attribution.
   std::map<WorkerIndex, State> states_;
   Instant last_update_time_;
 };

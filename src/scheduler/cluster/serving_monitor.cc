@@ -140,9 +140,14 @@ void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is
       is_stall ? kPolicy.progress_timeout : kPolicy.serving_window + kPolicy.slow_confirmation_time;
   Holder& holder = holders_[index];
   // The network or a backlog of writes may also delay a query, but the disk then answers its probe.
-  if (stall_timer_.get_elapsed_time(start_time) <= timeout ||
-      !(is_stall || (is_probe_overdue(holder) && has_several_workers_)) ||
-      !try_attribute_stall(start_time)) {
+  // Reducers ask only some holders at a time, so each would otherwise start that timeout again.
+  const bool has_outlasted_widespread_fault =
+      holder.is_probe_late &&
+      context_.get_now() - holder.probe_late_since > kPolicy.widespread_fault_timeout;
+  const Duration delay = has_outlasted_widespread_fault ? context_.get_now() - start_time
+                                                        : stall_timer_.get_elapsed_time(start_time);
+  if (delay <= timeout || !(is_stall || (is_probe_overdue(holder) && has_several_workers_)) ||
+      !(try_attribute_stall(start_time) || has_outlasted_widespread_fault)) {
     return;
   }
   if (!is_stall) return mark_slow(holder, {.duration = context_.get_now() - start_time});

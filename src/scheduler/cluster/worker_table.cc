@@ -72,7 +72,6 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.run_set_ids = {hello.stored_run_set_ids().begin(), hello.stored_run_set_ids().end()};
   worker.heartbeat.Clear();
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
-  worker.heartbeat.set_is_scratch_probe_late(hello.is_scratch_probe_late());
   worker.session_id = session_id;
   worker.was_told_to_exit = false;
   worker.drain_result.reset();

@@ -46,7 +46,12 @@ bool try_delete_unknown_runs(ExecutionContext& job) {
   return deletion_count > 0;
 }
 
-bool has_late_probe(const Worker& worker) { return worker.heartbeat.is_scratch_probe_late(); }
+// The first heartbeats of a new process precede its first probe, and report that as late.
+bool has_late_probe(const Context& context, const Worker& worker) {
+  return context.get_now() - worker.join_time < kPolicy.serving_window
+             ? worker.hello.is_scratch_probe_late()
+             : worker.heartbeat.is_scratch_probe_late();
+}
 
 }  // namespace
 
@@ -98,9 +103,10 @@ TaskSet::Policy MapStage::create_policy() {
           .try_charge_budget =
               [this](uint32_t index, bool is_trial) {
                 const RunCatalog::Entry& entry = catalog_.get_entry(index);
-                return entry.is_size_estimated
-                           ? job_.budget.try_charge_unknown_size(index, is_trial)
-                           : job_.budget.try_charge(entry.size_bytes, is_trial);
+                if (!entry.is_size_estimated)
+                  return job_.budget.try_charge(entry.size_bytes, is_trial);
+                return job_.budget.try_charge_unknown_size(index, is_trial,
+                                                           tasks_.runs_on_degraded_worker(index));
               },
           // A stream is one map, however large it is.
           .get_relative_size =
@@ -157,7 +163,8 @@ void MapStage::fill_task(proto::Task& task) const {
   for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
     // Its disk may be found slow within seconds, and the split would then be read once more.
     const std::optional<WorkerIndex> holder = runs_.find_best_holder(name);
-    if (!entry.is_mapped && holder && has_late_probe(job_.cluster.workers.get_worker(*holder)))
+    if (!entry.is_mapped && holder &&
+        has_late_probe(job_.context, job_.cluster.workers.get_worker(*holder)))
       continue;
     if (!std::ranges::binary_search(task_states_[index].missing_names, name)) {
       map.add_skipped_run_names(name);
@@ -193,7 +200,7 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
   const bool is_repeated = !catalog_.get_entry(index).stored_bytes_by_run.empty();
-  const bool is_avoided = lacks_scratch || (is_repeated && has_late_probe(worker)) ||
+  const bool is_avoided = lacks_scratch || (is_repeated && has_late_probe(job_.context, worker)) ||
                           task.unreadable_host_indexes.contains(worker.host_index) ||
                           (catalog_.get_entry(index).is_mapped &&
                            job_.cluster.health.is_host_degraded(worker.host_index));
@@ -586,9 +593,13 @@ Need MapStage::compute_run_need(RunName name, bool is_running) {
   }
   if (availability == Availability::kLost) return Need::kRequired;
   if (!has_available_copy(name)) return Need::kRelocation;
-  // A suspect holder may run only briefly, so a running rerun continues until it has recovered.
-  const auto is_responsive = [&](WorkerIndex holder) { return job_.cluster.is_responsive(holder); };
-  if (is_running && std::ranges::none_of(runs_.get_holders(name), is_responsive)) {
+  // A suspect holder may run only briefly, and reducers that yield their memory to reruns stop
+  // reporting an unreachable one. So a running rerun continues until a holder has fully recovered.
+  const auto has_recovered = [&](WorkerIndex holder) {
+    return job_.cluster.is_responsive(holder) &&
+           !job_.cluster.health.get_links().is_reported(holder);
+  };
+  if (is_running && std::ranges::none_of(runs_.get_holders(name), has_recovered)) {
     return Need::kOptional;
   }
   const auto is_at_risk = [&](WorkerIndex holder) {

@@ -22,23 +22,22 @@ class OptionalWorkBudget {
   // Call with the size of each task, before any is charged.
   void add_task(uint64_t size_bytes) { task_sizes_bytes_.insert(size_bytes); }
   // Call once a task that was added with `estimated_bytes` turns out to have `size_bytes`.
-  // It never raises the budget: other tasks would spend it, for almost no gain in time.
+  // That raises the budget only if the task was charged: other tasks would spend it, for almost no
+  // gain in time.
   void resize_task(uint64_t task_id, uint64_t estimated_bytes, uint64_t size_bytes) {
-    task_sizes_bytes_.extract(estimated_bytes);
-    add_task(std::min(estimated_bytes, size_bytes));
     const auto [begin, end] = provisional_bytes_.equal_range(task_id);
-    for (auto charge = begin; charge != end; ++charge) {
-      // A larger task is one of those that the budget always covers.
-      spent_bytes_ += std::min(size_bytes, get_limit_bytes() / kPolicy.min_optional_task_count);
-      spent_bytes_ -= charge->second;
-    }
+    task_sizes_bytes_.extract(estimated_bytes);
+    add_task(begin == end ? std::min(estimated_bytes, size_bytes) : size_bytes);
+    for (auto charge = begin; charge != end; ++charge) spent_bytes_ += size_bytes - charge->second;
     provisional_bytes_.erase(begin, end);
   }
 
-  // Like try_charge, for a task whose size is only an estimate. It counts as the largest task until
-  // resize_task.
-  bool try_charge_unknown_size(uint64_t task_id, bool is_trial) {
-    const uint64_t size_bytes = *task_sizes_bytes_.rbegin();
+  // Like try_charge, for a task whose size is only an estimate. It may be overdue because it is far
+  // larger, so until resize_task it counts as one of the tasks that the budget always covers. If a
+  // fault explains its delay, it counts as the largest known task, so that a host can be replaced.
+  bool try_charge_unknown_size(uint64_t task_id, bool is_trial, bool has_fault) {
+    const uint64_t size_bytes = has_fault ? *task_sizes_bytes_.rbegin()
+                                          : get_limit_bytes() / kPolicy.min_optional_task_count;
     if (!try_charge(size_bytes, is_trial)) return false;
     provisional_bytes_.emplace(task_id, size_bytes);
     return true;

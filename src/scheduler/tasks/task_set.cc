@@ -68,6 +68,14 @@ bool TaskSet::needs_required_attempt(uint32_t task_index) const {
          });
 }
 
+bool TaskSet::runs_on_degraded_worker(uint32_t task_index) const {
+  return std::ranges::any_of(get_attempts(task_index), [&](const Attempt* attempt) {
+    const Worker& worker = cluster_.workers.get_worker(attempt->worker_index);
+    return cluster_.health.get_health(worker.index).state != HealthState::kHealthy ||
+           cluster_.health.is_host_degraded(worker.host_index);
+  });
+}
+
 void TaskSet::update_queues(uint32_t task_index) {
   required_queue_.erase(task_index);
   optional_queue_.erase(task_index);
@@ -329,7 +337,11 @@ void TaskSet::handle_tick() {
   abort_isolated_attempts();
   for (const auto& [task_index, attempts] : attempts_) {
     for (const Attempt* attempt : attempts) {
-      if (attempt->progress.fraction > 0) {
+      // A task that keeps failing may read a little each time.
+      const bool may_fail_again =
+          failures_.contains(task_index) &&
+          context_.get_now() - attempt->start_time < kPolicy.progress_window;
+      if (attempt->progress.fraction > 0 && !may_fail_again) {
         progress_time_ = std::max(progress_time_, attempt->progress.time);
       }
     }

@@ -72,6 +72,8 @@ class TaskSet {
   bool is_running(uint32_t task_index) const { return attempts_.contains(task_index); }
   // Whether the task is required, and has no attempt that is neither stalled nor lost.
   bool needs_required_attempt(uint32_t task_index) const;
+  // Whether an attempt of the task is on a worker that is not healthy, or on a degraded host.
+  bool runs_on_degraded_worker(uint32_t task_index) const;
   bool is_awaiting_backup(uint32_t task_index) const { return backup_queue_.contains(task_index); }
   size_t get_running_count() const { return attempts_.size(); }
   size_t get_required_count() const { return required_count_; }

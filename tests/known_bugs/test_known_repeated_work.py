@@ -1,0 +1,36 @@
+"""Open bugs of the scheduler: surviving work that is redone, and slow work that is not.
+
+A change of the scheduler can give a seed another run. If one then passes although its cause
+remains, replace it with a seed that still shows the cause.
+"""
+
+import subprocess
+
+import pytest
+
+from support.cluster import BINARY
+from support.known_bug import expect_bug, mark_known_bug
+
+RERUN_LIMIT = "I6: more than 1% of the maps reran"
+BUDGET = "I6: re-executed work exceeds lost work"
+TIME_LIMIT = "I8: a job finished late"
+
+
+@pytest.mark.parametrize(("seed", "violation"), [
+    pytest.param(seed, violation, id=f"{seed}-{cause}", marks=mark_known_bug(bug_number))
+    for seed, violation, bug_number, cause in [
+        (401005, RERUN_LIMIT, 118, "saturation_delays_one_heartbeat_first"),
+        (21016860, RERUN_LIMIT, 118, "sole_rerun_gets_a_backup_in_a_general_slowdown"),
+        (91020165, TIME_LIMIT, 118, "write_backlog_delays_a_query"),
+        (92011190, BUDGET, 118, "write_backlog_hastens_a_verdict"),
+        (92027966, BUDGET, 118, "verdict_among_mostly_slow_disks"),
+        (92038947, "a job made no progress for 60 s", 198, "new_plans_delay_the_blocked_reason"),
+        (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
+        (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk")]])
+def test_seed_stays_within_its_limits(seed, violation):
+    result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--seed", str(seed)],
+                            capture_output=True, text=True)
+    # A wrong output, or a job that never ends, would be named first.
+    assert result.returncode == 0 or f"FAILED seed={seed}: {violation}" in result.stdout, result
+    with expect_bug():
+        assert result.returncode == 0, result.stdout
