@@ -1,8 +1,6 @@
 # Bug 198: each new plan restarts the wait for a blocked_reason
 
-State: open
-
-Known issue: If no task progresses while the input keeps changing, `blocked_reason` appears only 30 s after the last new plan. The job continues once the cause ends; check the workers' disks.
+State: fixed
 
 Found by the simulator (seed 92038947), in 1 of 40,000 seeds.
 
@@ -16,8 +14,12 @@ A new plan starts a new execution, whose task sets measure the time without prog
 
 ## Fix
 
-Not attempted. `JobExecution::take_maps` could pass on the latest progress time of its task sets.
+An execution that inherits running maps also inherits the time of the last progress.
+
+## Cost
+
+None.
 
 ## Tests
 
-`tests/known_bugs/test_known_repeated_work.py` has the seed as an expected failure.
+`simulation/known_seed_92038947` failed before the fix, which changes only the status and so not the seed's run. A later change of the scheduler may give it another run; there is no unit test.

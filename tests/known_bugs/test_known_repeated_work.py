@@ -24,7 +24,6 @@ TIME_LIMIT = "I8: a job finished late"
         (91020165, TIME_LIMIT, 118, "write_backlog_delays_a_query"),
         (92011190, BUDGET, 118, "write_backlog_hastens_a_verdict"),
         (92027966, BUDGET, 118, "verdict_among_mostly_slow_disks"),
-        (92038947, "a job made no progress for 60 s", 198, "new_plans_delay_the_blocked_reason"),
         (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
         (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk")]])
 def test_seed_stays_within_its_limits(seed, violation):

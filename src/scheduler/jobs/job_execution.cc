@@ -14,6 +14,7 @@ JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobR
       planning_(job_),
       inherited_results_(std::move(maps.results)),
       inherited_failures_(std::move(maps.input_failures)),
+      inherited_progress_time_(maps.progress_time),
       inherited_group_id_(cluster.attempts.create_group()) {
   for (Attempt* attempt : maps.attempts)
     cluster.attempts.add_to_group(inherited_group_id_, *attempt);
@@ -28,9 +29,15 @@ JobExecution::InheritedMaps JobExecution::take_maps() {
     return job_.needs_restart ? !job_.job.request().prepare()
                               : entry.second.cause() != proto::TaskFailure::INPUT_CHANGED;
   });
+  // A new plan is no progress of the maps that continue.
+  std::optional<Instant> progress_time = maps_ ? std::nullopt : inherited_progress_time_;
+  if (maps_ && maps_->get_tasks().get_running_count() > 0) {
+    for (const TaskSet* tasks : list_task_sets())
+      progress_time = std::max(progress_time.value_or(Instant()), tasks->get_progress_time());
+  }
   return {maps_ ? maps_->get_tasks().take_attempts()
                 : job_.cluster.attempts.take_attempts(inherited_group_id_),
-          std::move(inherited_results_), std::move(failures)};
+          std::move(inherited_results_), std::move(failures), progress_time};
 }
 
 void JobExecution::advance_stages() {
@@ -65,6 +72,7 @@ void JobExecution::advance_mapping() {
   // previous execution precede the inventories.
   if (!maps_ && job_.context.is_durable(plan_sequence_)) {
     maps_.emplace(job_, std::exchange(inherited_failures_, {}));
+    if (inherited_progress_time_) maps_->get_tasks().set_progress_time(*inherited_progress_time_);
     for (Attempt* attempt : job_.cluster.attempts.take_attempts(inherited_group_id_)) {
       if (!try_adopt_attempt(*attempt)) job_.cluster.attempts.abort_attempt(*attempt);
     }

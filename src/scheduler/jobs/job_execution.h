@@ -26,6 +26,7 @@ class JobExecution {
     // No inventory repeats the result of a map that found its runs already stored.
     std::vector<proto::MappedSplit> results;
     MapStage::FailuresByTaskHash input_failures;  // With the same versions, they would fail again.
+    std::optional<Instant> progress_time;         // The latest of any task, if maps were running.
   };
 
   JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -95,6 +96,7 @@ class JobExecution {
   std::optional<ReduceStage> reduces_;
   std::vector<proto::MappedSplit> inherited_results_;
   MapStage::FailuresByTaskHash inherited_failures_;
+  const std::optional<Instant> inherited_progress_time_;
   const GroupId inherited_group_id_;  // Has the running maps until maps_ exists.
   uint64_t plan_sequence_ = 0;        // Maps wait for this record.
   uint64_t seal_sequence_ = 0;        // Reduces wait for this record.

@@ -127,6 +127,8 @@ class TaskSet {
 
   // Returns when an attempt last progressed or succeeded, or else when this set was created.
   Instant get_progress_time() const { return progress_time_; }
+  // For a set that continues the attempts of another.
+  void set_progress_time(Instant time) { progress_time_ = time; }
   // Returns which required task waits for what, or an empty string if a worker can take it now.
   // Requires: a task is required.
   std::string describe_wait() const;
