@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
+Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -62,8 +62,12 @@ The model tester "commit3" found regressions in the first form of this rule, on 
 - A job without ranges was not stopped, and lost its input list (find 2). Its decision is now final.
 - A gateway's status 400 counted as a deleted night (find 8). Only an absent manifest now does.
 - An upload was not aborted if a user had deleted its marker (find 5). The abort now needs none.
+- A decision of release 1.2 was withdrawn, although its PUT cannot be aborted (find 7). The log now
+  says whether a decision is abortable, in two optional fields. Any other is published with a warning.
 
-`tests/faults/test_manifest_upload.py` has a test for each, which failed on that commit.
+`tests/faults/test_manifest_upload.py` has a test for each of the first four, which failed on that
+commit. The last has `ReplacedExclusionWithdrawsOnlyAnAbortableDecision`. The script of find 3 now
+gets `commit_unknown` and a refused `cancel`, and then waits in vain for a cleanup. The others pass.
 
 The model tester "commit2" also found that an excluded manifest that was merely unreadable after a takeover
 discarded all ranges. Such a decision is now completed with an `input_warning` on either storage.

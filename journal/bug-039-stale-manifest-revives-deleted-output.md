@@ -30,6 +30,9 @@ reads the manifest last. A publisher thus fails its check, or its upload is abor
 At first `.unfinished` replaced the first range, but a successor creates it again (model tester
 "commit3", find 1; `test_paused_leader_publishes_no_deleted_ranges_beside_a_new_marker`).
 
+After a restore of the state, cleanup kept the upload's marker with the files of the unlogged
+publication, and so aborted nothing (find 6; `test_cancellation_after_a_restore_aborts_the_upload`).
+
 The cleanup of an earlier job can abort the upload of a later one, which then repeats it. Some stores
 have enforced `If-None-Match` only on PUT, so the probe of an output's store tests a completion too.
 
@@ -38,7 +41,8 @@ On MinIO of January 2025 with four drives, each of 150 races of four completions
 Amazon S3 is not tested.
 
 Not stopped are a PUT of an earlier release, an upload that the store does not list, and a publisher
-that resumes just after a second replaced leader has created `.unfinished` again.
+that resumes just after a second replaced leader has created `.unfinished` again. A delayed or repeated
+request can leave an empty upload, or its marker.
 
 Rejected: the publisher deletes its manifest if it finds the ranges gone afterwards. A delayed PUT may
 have no publisher left, and a stale DELETE could remove a later job's manifest, which is worse.

@@ -117,6 +117,15 @@ bool lists_accepted_files(const output::Manifest& manifest, const proto::JobReco
   });
 }
 
+// On a store, a delayed request can create the manifest after a user has deleted the ranges.
+Result<bool> has_listed_ranges(storage::OutputStorage& storage, const proto::JobRecord& job) {
+  if (!proto::is_published_in_place(job)) return true;
+  RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
+  return std::ranges::all_of(job.accepted_files(), [&](const auto& entry) {
+    return std::ranges::binary_search(files, entry.second.url(), {}, &storage::FileInfo::url);
+  });
+}
+
 // Returns the job that the output's manifest describes, unless one of its ranges is absent.
 Result<std::optional<proto::JobRecord>> read_complete_job(storage::OutputStorage& storage,
                                                           const std::string& output_url) {
@@ -141,6 +150,9 @@ OutputResult confirm_manifest(storage::OutputStorage& storage, const proto::JobR
   // A job that is released has no accepted files any more.
   if (job.has_commit_decided() && proto::is_unfinished(job.state())) {
     if (!lists_accepted_files(manifest, job)) return result;
+    const Result<bool> is_complete = has_listed_ranges(storage, job);
+    if (!is_complete.ok()) return make_unknown_result(is_complete.status());
+    if (!*is_complete) return result;
   } else if (job.state() != proto::SUCCEEDED) {
     Result<std::optional<proto::JobRecord>> published = read_complete_job(storage, output_url);
     if (!published.ok()) return {.status = published.status()};

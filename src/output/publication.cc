@@ -17,6 +17,7 @@
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "storage/object_storage.h"
+#include "storage/s3_upload.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -137,7 +138,11 @@ Result<proto::RetainedFiles> find_unlogged_publications(storage::Storage& storag
   if (retained.publication_index() == 0) return retained;
   RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
   for (const storage::FileInfo& file : files) {
-    if (storage::get_base_name(file.url) == storage::kUnfinishedMarkerName) continue;
+    // Cleanup aborts the upload of a marker that it deletes.
+    if (storage::get_base_name(file.url) == storage::kUnfinishedMarkerName ||
+        file.url.ends_with(storage::kUploadMarkerSuffix)) {
+      continue;
+    }
     retained.add_url_hashes(proto::hash_committed_url(file.url));
   }
   return retained;

@@ -89,9 +89,8 @@ def test_superseded_job_succeeds_if_its_manifest_precedes_the_abort(cluster, sto
     rule = proxy.add_rule(r"^DELETE \S*/_manifest\.json\?uploadId=", [publish_before_abort])
     storage.delete_directory("night")
     cluster.start_coordinator()
-    cluster.wait_for_job(job_id, expected_status=None)
-    cluster.wait_for_status(job_id, lambda status: status["cleaned_up"])
-    assert cluster.get_status(job_id)["state"] == "succeeded"
+    cluster.wait_for_job(job_id)
+    assert not cluster.list_events(job_id, "job_failed")
     assert rule.match_count == 1
     check_output(late)
 
@@ -167,3 +166,32 @@ def test_decision_without_ranges_is_not_withdrawn(cluster, storage, proxy):
     cluster.start_coordinator()
     cluster.wait_for_job(job_id)
     cluster.run_command("verify", storage.get_url("empty"), "--output-only")
+
+
+def test_manifest_of_deleted_ranges_is_no_success(cluster, storage, proxy):
+    job = create_job(storage, make_records(1000))
+    job_id, request = submit_with_delayed_manifest(cluster, proxy, job)
+    storage.delete_directory("output")
+    assert request.fetch_reply().status == 200
+    cluster.start_coordinator()
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_exists"
+    storage.delete_file("output/_manifest.json")
+    cluster.run_job(job)
+    check_output(job, is_cleaned_up=False)
+
+
+def test_cancellation_after_a_restore_aborts_the_upload(cluster, storage, proxy):
+    job = create_job(storage, make_records(1000))
+    coordinator = cluster.start_coordinator()
+    job_id = cluster.submit_job(job)
+    coordinator.kill()
+    backup = {path: storage.read_file(path) for path in storage.list_files("state")}
+    _, request = submit_with_delayed_manifest(cluster, proxy, job)
+    cluster.workers[0].kill()
+    storage.delete_directory("state")
+    for path, content in backup.items():
+        storage.write_file(path, content)
+    coordinator.start()
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
+    request.fetch_reply()
+    assert not is_published(job)

@@ -18,8 +18,9 @@ inline Status find_exclusion_change(const OutputResult& check) {
 // unreadable manifest does not justify. A decision without ranges can repeat no record, and logs no
 // file by which cleanup would keep the input list of a moved manifest.
 inline bool withdraws_decision(const proto::JobRecord& job, const Status& change) {
-  return job.commit_decided() &&
-         !(proto::is_published_in_place(job) && job.accepted_files().empty()) &&
+  const bool is_final = proto::is_published_in_place(job) &&
+                        (!job.has_abortable_decision() || job.accepted_files().empty());
+  return job.commit_decided() && !is_final &&
          (get_attached_reason(change) == kReasonNoManifest || absl::IsFailedPrecondition(change) ||
           absl::IsAlreadyExists(change));
 }

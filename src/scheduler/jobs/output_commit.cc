@@ -118,7 +118,8 @@ std::vector<uint32_t> OutputCommit::advance() {
   }
   if (!result) return {};
   if (state_ == State::kPublishing && is_only_publisher_ && !result->was_repeated &&
-      result->manifest != OutputResult::Manifest::kPublished) {
+      result->manifest != OutputResult::Manifest::kPublished &&
+      result->foreign_job_id != job.job_id()) {
     withdraw_commit(/*clears_committed_urls=*/is_only_decision_);
   }
   if (!handle_result(*result)) return {};
@@ -251,7 +252,11 @@ void OutputCommit::decide_commit(const VersionComparison& comparison) {
   *late_record.mutable_late_files() = std::move(late_files_);
   comparison.fill_results(*late_record.mutable_late_files(), *record.mutable_commit_decision());
   comparison_.reset();
-  if (proto::is_published_in_place(job)) add_committed_urls(job, *record.mutable_commit_decision());
+  if (proto::is_published_in_place(job)) {
+    add_committed_urls(job, *record.mutable_commit_decision());
+    record.mutable_commit_decision()->set_is_abortable(!job.commit_decided() ||
+                                                       job.has_abortable_decision());
+  }
   job_.context.update_job(job, std::move(late_record));
   barrier_sequence_ = job_.context.update_job(job, std::move(record));
   state_ = State::kDeciding;

@@ -1,0 +1,25 @@
+# Bug 199: on S3, a manifest of deleted ranges counts as a job's success
+
+State: fixed
+
+Found by the model tester "commit3" (find 9), on 8a24cca. Release 1.2 has it too.
+
+## Symptom
+
+A leader was killed while its manifest was on its way. A user deleted the unfinished output, and the request then arrived. `wait` exited 0 for an output without a range.
+
+## Cause
+
+The successor compared a decided job's manifest only with the log.
+
+## Fix
+
+On a store, it also lists the staging directory. If a range is absent, the job fails with `output_exists`, which says to delete the manifest, and no remaining file is deleted. A repeat writes the ranges again.
+
+## Cost
+
+One listing when a job finds its manifest instead of publishing it.
+
+## Tests
+
+`test_manifest_of_deleted_ranges_is_no_success` got exit status 0 before the fix. The original script passes.
