@@ -437,7 +437,7 @@ sort_first_output() {
     fi
   fi
   # The count of a repeat may include late files.
-  if [[ $expected_count =~ ^[0-9]+$ ]] && has_reason input_changed; then
+  if [[ $expected_count =~ ^[0-9]+$ ]] && { has_reason input_changed || has_reason input_unreadable; }; then
     exit_status=0
     submit_job 0 0 "$@" || exit_status=$?
     ((exit_status != 0)) || is_count_unchecked=true
@@ -447,6 +447,8 @@ sort_first_output() {
   may_lack_files=false
   if has_reason input_changed; then
     report_changed_input "output=$output_url holds files that have since been changed or removed"
+  elif has_reason input_unreadable; then
+    report_changed_input "output=$output_url holds a file that cannot be read for a comparison"
   elif has_reason format_changed; then
     echo "output=$output_url keeps its format; the new options apply to its late files" >&2
     [[ ! $expected_count =~ ^[0-9]+$ ]] || is_count_unchecked=true
