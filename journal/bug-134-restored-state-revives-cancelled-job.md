@@ -16,7 +16,7 @@ The cancelled job was published without any command, because the runbook leaves 
 
 ## Fix
 
-None was built. Two remedies were examined.
+The runbook now has the steps of the known issue. No fix was built. Two remedies were examined.
 
 - A marker of each cancellation beside the output would fix it, but stays for as long as any backup may be restored, and on S3 inside the output that `cancel` promises to empty.
 - A new leader could stop a job whose staging directory is absent. A backup that precedes the record of that directory, as in the original script, would still publish, and a job whose directory a user deleted would no longer recover by itself.

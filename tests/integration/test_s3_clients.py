@@ -248,7 +248,8 @@ def test_page_of_a_gateway_in_place_of_a_file_is_retried(cluster, output_url, pr
 
 
 @pytest.mark.parametrize("pattern", [r"^GET \S*/_checksums-", r"^PUT \S*/_checksums-",
-                                     r"^PUT \S*/_inputs", r"^PUT \S*/_manifest\.json"])
+                                     r"^PUT \S*/_inputs", r"^PUT \S*/_manifest\.json",
+                                     r"^POST \S*/_manifest\.json\?uploadId="])
 @pytest.mark.parametrize("status", [200, 206])
 def test_page_of_a_gateway_confirms_no_file_of_the_commit(cluster, minio_server, pattern, status):
     rule = insert_s3_proxy(cluster, minio_server).add_rule(pattern, [make_page_action({}, status)])
