@@ -69,8 +69,9 @@ StatusCode classify_reply(const S3Response& response) {
   for (const auto& [name, code] : kCodes) {
     if (name == error_code) return code;
   }
+  // An error that occurred after the status line was sent, or a gateway's page.
+  if (response.http.is_success()) return StatusCode::kUnavailable;
   switch (http_status) {
-    case 200:  // An error that occurred after the status line was sent.
     case 408:
       return StatusCode::kUnavailable;
     case 401:
