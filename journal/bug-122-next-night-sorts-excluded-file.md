@@ -58,6 +58,8 @@ Since the fix of bug 184, a dated night records each file that it leaves to anot
 
 The model tester "core3" (find 1) showed that the comparison of outputs with different keys passed `--duplicate-files` twice.
 
+The model tester "moves3" showed that the relocation also moved an unrelated sibling: after `/data/sorted` became `/volume/sorted`, `/data/claims` was sought in `/volume`, and its files were sorted again. An output outside the moved one's parent now keeps its URL if it exists only there, which costs two `stat` or HEAD requests. `test_excluded_output_beside_the_moved_directory_keeps_its_url` failed before.
+
 ## Cost
 
 Four new options of `submit`, and two optional members of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. The client reads the input list of a replaced `--exclude-sorted` output.

@@ -14,7 +14,7 @@ The check for an outage read a file again only after an I/O error or a denial. T
 
 ## Fix
 
-`sorted_exclusion.cc` treats a refused S3 request as a denial, unless the error is about the content. If the second read succeeds, the command is refused as for an outage.
+`sorted_exclusion.cc` treats a refused S3 request as a denial, unless the error is about the content. If the second read succeeds, the command is refused as for an outage. The first version missed status 501 and 507, as the model tester "paths3" (find 6) showed.
 
 ## Cost
 
@@ -22,4 +22,4 @@ Up to three more requests for such a file.
 
 ## Tests
 
-`test_late_job_omits_a_file_only_for_a_lasting_status_400` omitted the file after one reply before. Its other case, a lasting refusal, still omits it. The original script passes.
+`test_late_job_omits_a_file_only_for_a_lasting_refusal` omitted the file after one reply before. Its other case, a lasting refusal, still omits it. The original script passes.

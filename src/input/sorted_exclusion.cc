@@ -157,8 +157,11 @@ class SortedExclusion {
       return false;
     if (!match.error.ok()) {
       // A gateway may refuse one request with any status, so check_files must read the file again.
-      const bool is_refused_request = is_s3_url(url) && absl::IsInvalidArgument(match.error) &&
-                                      !is_malformed_input(match.error);
+      const bool is_refused_request =
+          is_s3_url(url) &&
+          (absl::IsInvalidArgument(match.error) || absl::IsUnimplemented(match.error) ||
+           absl::IsResourceExhausted(match.error)) &&
+          !is_malformed_input(match.error);
       selection_.bad_files.try_emplace(
           url, is_refused_request ? change_error_code(match.error, StatusCode::kPermissionDenied)
                                   : match.error);

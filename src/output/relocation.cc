@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/late_output.h"
+#include "output/manifest.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -20,6 +22,10 @@ std::string find_original_url(const std::string& first_url, bool is_late, const 
   return *std::ranges::find_if(urls, has_same_name);
 }
 
+bool has_manifest(const std::string& output_url) {
+  return storage::pin_file(storage::join_url(output_url, kManifestName)).ok();
+}
+
 }  // namespace
 
 Relocation::Relocation(const std::string& output_url, const InputList& list) {
@@ -27,6 +33,7 @@ Relocation::Relocation(const std::string& output_url, const InputList& list) {
   std::string new_url(get_first_output_url(resolved_url));
   std::string old_url = find_original_url(new_url, is_late_output_url(resolved_url), list);
   if (old_url.empty() || old_url == new_url) return;
+  old_parent_url_ = storage::get_parent_url(old_url);
   // The names in which both URLs end have moved together. The root would cover unrelated outputs.
   while (storage::get_base_name(old_url) == storage::get_base_name(new_url)) {
     std::string old_parent_url = storage::get_parent_url(old_url);
@@ -41,7 +48,13 @@ Relocation::Relocation(const std::string& output_url, const InputList& list) {
 
 std::string Relocation::relocate_url(const std::string& url) const {
   if (old_directory_url_.empty() || !storage::is_below_url(url, old_directory_url_)) return url;
-  return storage::join_url(new_directory_url_, url.substr(old_directory_url_.size() + 1));
+  std::string new_url =
+      storage::join_url(new_directory_url_, url.substr(old_directory_url_.size() + 1));
+  if (storage::is_below_url(url, old_parent_url_)) return new_url;
+  // Equal names do not show how many of the output's ancestors have moved.
+  const auto [entry, is_new] = has_stayed_.try_emplace(url);
+  if (is_new) entry->second = !has_manifest(new_url) && has_manifest(url);
+  return entry->second ? url : new_url;
 }
 
 }  // namespace rangesort::output

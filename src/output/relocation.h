@@ -1,6 +1,7 @@
 // The URLs of other outputs that an input list records, after the outputs were moved or copied.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "output/input_list.h"
@@ -15,11 +16,15 @@ class Relocation {
   // `list` was read from `output_url`.
   Relocation(const std::string& output_url, const InputList& list);
 
+  // An output outside the moved one's parent keeps its URL if it exists only there. Not
+  // thread-safe.
   std::string relocate_url(const std::string& url) const;
 
  private:
   std::string old_directory_url_;  // Empty unless the output was moved.
   std::string new_directory_url_;
+  std::string old_parent_url_;
+  mutable std::map<std::string, bool> has_stayed_;  // By URL.
 };
 
 }  // namespace rangesort::output

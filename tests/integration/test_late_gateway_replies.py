@@ -11,7 +11,9 @@ from support.s3_proxy import Reply, insert_s3_proxy
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
 @pytest.mark.parametrize("is_permanent", [False, True])
-def test_late_job_omits_a_file_only_for_a_lasting_status_400(cluster, minio_server, is_permanent):
+@pytest.mark.parametrize("status", [400, 501, 507])
+def test_late_job_omits_a_file_only_for_a_lasting_refusal(cluster, minio_server, status,
+                                                          is_permanent):
     proxy = insert_s3_proxy(cluster, minio_server)
     cluster.start(1)
     tree = InputTree(cluster)
@@ -19,7 +21,7 @@ def test_late_job_omits_a_file_only_for_a_lasting_status_400(cluster, minio_serv
     tree.sort(["in"], "night", ["in/a.dat"])
     tree.write_files("in/b.dat", "in/c.dat")
     rule = proxy.add_rule(r"^GET \S*/b\.dat\s", itertools.repeat(
-        lambda request: request.send_reply(Reply(400, b"")), 1000 if is_permanent else 1))
+        lambda request: request.send_reply(Reply(status, b"")), 1000 if is_permanent else 1))
     options = ["--exclude-sorted", tree.get_url("night"), "--max-bad-files", 1]
     job = tree.create_job(["in"], "night-late-1", options=options)
     result = tree.submit(job, expected_status=0 if is_permanent else 2)

@@ -307,6 +307,20 @@ def test_late_file_is_sorted_after_the_input_and_the_outputs_are_moved(nights):
     nights.check_outputs()
 
 
+def test_excluded_output_beside_the_moved_directory_keeps_its_url(nights):
+    nights.deliver_file(DAYS[0], "a.dat")
+    sort_urgent_file(nights, DAYS[0], "first.dat")
+    root = nights.storage.root
+    (root / "sorted/urgent").rename(root / "claims")
+    nights.sort_day(DAYS[0], "--exclude-sorted", root / "claims")
+    (root / "volume").mkdir()
+    (root / "sorted").rename(root / "volume/sorted")
+    (root / "sorted").symlink_to("volume/sorted")
+    nights.deliver_file(DAYS[1], "a.dat")
+    nights.sort_day(DAYS[1])
+    assert sorted(path.name for path in (root / "sorted").iterdir()) == DAYS[:2]
+
+
 def test_unreadable_original_blocks_no_late_file_of_the_copy(nights):
     for day in DAYS[:2]:
         nights.deliver_file(day, "a.dat")
