@@ -22,7 +22,7 @@ Three allocations are outside the arena. Each worker keeps several copies of all
 
 Refusing many ranges was rejected, since more `--memory` would not have helped: it all goes to the arena. Reserving the cuts' memory in the arena was rejected, since a task with a large window may need two thirds of it.
 
-The model tester "limits2" found two more cases (finds 2 and 5, on 63691c1), of which the first remains. With uncached runs and a key of 256 bytes, the peak is 46 to 54 MiB from 10,000 ranges on. Neither `malloc_trim` after each query (47 to 50 MiB) nor a limit of 3 MiB for cuts (45 to 52 MiB) helped, so the cause is probably not the cuts; both were undone. It is too marginal for a strict expected failure.
+The model tester "limits2" found two more cases (finds 2 and 5, on 63691c1), of which the first remains. With uncached runs and a key of 256 bytes, the peak is 46 to 54 MiB from 10,000 ranges on. Neither `malloc_trim` after each query (47 to 50 MiB) nor a limit of 3 MiB for cuts (45 to 52 MiB) helped, so the cause is probably not the cuts; both were undone. A fixed `M_MMAP_THRESHOLD` of 32 to 128 KiB lowered the peak from 48 to 53 MiB to 44 to 50 MiB, so part of it is fragmentation of the heap. That was not adopted, since it still exceeds the limit and maps more buffers anew. It is too marginal for a strict expected failure.
 
 With 60,000 paths of 3.9 KB, a worker reached 90 MiB, because a sample task had one extent, with its URL, for each of thousands of small files. A sample task now has about 1 MiB of URLs, which alone gave 44 MiB, and a split 256 KiB. `test_memory_limit_holds_with_many_long_paths` covers this, marked `large`.
 

@@ -1,6 +1,8 @@
 # Bug 165: a lost worker's runs stay on a shared scratch disk
 
-State: fixed
+State: partly fixed
+
+Known issue: On a shared `--scratch`, the runs of a worker that does not return stay for 72 hours or more if the state that knew their job is lost, or `--coordinator` has changed, and can fail a job with `scratch_exhausted`. Start that worker, or delete its `rangesort-worker-N` subdirectory.
 
 Found by the model tester "core" (find 13), on 2b3457f.
 
@@ -17,6 +19,8 @@ A job's deletion covers only each worker's own subdirectory. `ScratchSpace::dele
 When a job is released, every connected worker also deletes that job's runs, and any temporary files, from its cluster's unlocked subdirectories of its `--scratch`. A starting worker reports the sets in those subdirectories, so this also happens after an absence. Bug 136 describes how a subdirectory names its cluster.
 
 The model tester "scratch3" found two faults in the first fix, b16156e. A release went only to workers that might hold the set, so one that had joined after `--prepare` deleted nothing (find 2). And a worker deleted another cluster's runs for the same output and key, which 1.2 keeps (find 6).
+
+The model tester "disks3" found the case of a lost state (find 7, on 85eeaca), which is not repaired: the check before the maps counts those runs as used space, and nothing releases their set. `test_runs_of_a_lost_worker_and_an_unknown_job_make_room_on_shared_scratch` is its expected failure.
 
 ## Cost
 

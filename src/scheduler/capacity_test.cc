@@ -261,6 +261,7 @@ TEST(ShortageTest, EachShortageOnAnUnchangedClusterGetsItsTimeout) {
 
 void set_scratch_timeouts(ScenarioWorker& worker, bool has_timeouts) {
   worker.has_scratch_timeouts = has_timeouts;
+  worker.heartbeat.set_is_scratch_probe_late(has_timeouts);
   worker.map_failure = has_timeouts ? std::optional(Failure::SCRATCH_FAILED) : std::nullopt;
 }
 
@@ -278,11 +279,14 @@ TEST(ScratchTimeoutTest, TimeoutsOnAllWorkersLoseNoRun) {
     Scenario scenario(worker_count);
     for (ScenarioWorker& worker : scenario.workers) set_scratch_timeouts(worker, true);
     scenario.run_for(4min);
+    EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("scratch that times out"));
     for (ScenarioWorker& worker : scenario.workers) {
       set_scratch_timeouts(worker, false);
       scenario.run_for(3s);
     }
     EXPECT_EQ(scenario.count_events("run_lost"), 0) << worker_count;
+    scenario.run_for(5s);
+    EXPECT_FALSE(scenario.get_status().has_blocked_reason());
   }
 }
 
@@ -292,6 +296,15 @@ TEST(ScratchTimeoutTest, LateProbesOfTheOthersShowACommonCause) {
   for (ScenarioWorker& worker : scenario.workers) worker.heartbeat.set_is_scratch_probe_late(true);
   scenario.run_for(4min);
   EXPECT_EQ(scenario.count_events("run_lost"), 0);
+}
+
+TEST(ScratchTimeoutTest, RunsAreLostAfterThirtySecondsIfProbesSucceed) {
+  for (const size_t worker_count : {1, 3}) {
+    Scenario scenario(worker_count);
+    for (ScenarioWorker& worker : scenario.workers) worker.has_scratch_timeouts = true;
+    scenario.run_for(32s);
+    EXPECT_GE(scenario.count_events("run_lost"), 2 * worker_count);
+  }
 }
 
 TEST(ScratchTimeoutTest, PermanentTimeoutsFailTheJob) {

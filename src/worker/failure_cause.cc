@@ -36,7 +36,8 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
 
 bool is_timeout_error(const Status& error) {
   return has_error_number(error, ETIMEDOUT) || has_error_number(error, ESTALE) ||
-         has_error_number(error, EINTR);
+         has_error_number(error, EINTR) || has_error_number(error, ENOTCONN) ||
+         has_error_number(error, ECONNABORTED);
 }
 
 Status attach_failure(Status status, const Failure& failure) {

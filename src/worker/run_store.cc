@@ -11,6 +11,7 @@
 
 #include "base/logging.h"
 #include "base/page_cache.h"
+#include "worker/failure_cause.h"
 
 namespace rangesort::worker {
 namespace {
@@ -20,6 +21,10 @@ constexpr std::chrono::seconds kReportInterval(1);
 
 run::RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_name) {
   return {run::RunIndexCache::Kind::kPackedKeyIndex, run_set_id, run_name, 0};
+}
+
+bool is_transient_error(const Status& error) {
+  return absl::IsUnavailable(error) || is_timeout_error(error);
 }
 
 Status check_file_unchanged(const run::RunReader& reader) {
@@ -119,7 +124,7 @@ RunStore::Inventory RunStore::read_inventory(uint64_t run_set_id,
     if (reader.ok()) {
       if (inventory.runs.empty()) ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
       inventory.runs.push_back((*reader)->get_summary());
-    } else if (absl::IsUnavailable(reader.status())) {
+    } else if (is_transient_error(reader.status())) {
       inventory.transient_error = reader.status();
     } else {
       discard_copy(run_set_id, name, path, reader.status());
@@ -267,7 +272,7 @@ void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::s
     const MutexLock lock(&mutex_);
     const ScratchFile* file = find_file(run_set_id, run_name);
     if (file != nullptr && file->get_path() != path) return;
-    if (absl::IsUnavailable(reason)) {
+    if (is_transient_error(reason)) {
       if (file == nullptr || !is_active(run_set_id)) return;
       closed_reader = open_readers_.extract(run_name);  // A stale descriptor stays so.
       const auto now = std::chrono::steady_clock::now();
@@ -276,7 +281,9 @@ void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::s
     } else {
       extract_run(run_set_id, run_name, lost);
     }
-    options_.on_run_lost(run_set_id, run_name, reason);
+    options_.on_run_lost(
+        run_set_id, run_name,
+        is_transient_error(reason) ? change_error_code(reason, StatusCode::kUnavailable) : reason);
   }
   if (!lost.empty()) log_warning("run_lost run_name={:016x}: {}", run_name, get_message(reason));
 }

@@ -110,17 +110,22 @@ bool has_runs(const std::string& directory_path) {
   return std::ranges::any_of(list_owned_files(directory_path, ignored_error), &OwnedFile::is_run);
 }
 
-// Returns first those with runs, and otherwise in ascending order of their index.
-std::vector<std::string> list_cluster_subdirectories(const std::string& root_path,
-                                                     uint64_t cluster_hash) {
+// Returns the subdirectories of the cluster, first those with runs. Then follow those with runs of
+// another name, which the cluster may have had. Equal ones are in ascending order of their index.
+std::vector<std::string> list_preferred_subdirectories(const std::string& root_path,
+                                                       uint64_t cluster_hash) {
   Status ignored_error;  // A run that is not found is recomputed.
-  std::vector<std::string> paths = list_subdirectories(root_path, ignored_error);
-  std::erase_if(paths, [&](const std::string& path) {
-    return !is_of_cluster(read_scratch_owner(path), cluster_hash);
-  });
-  std::ranges::sort(paths, {},
-                    [](const std::string& path) { return std::pair(path.size(), path); });
-  std::stable_partition(paths.begin(), paths.end(), has_runs);
+  std::set<std::tuple<bool, bool, size_t, std::string>> entries;
+  for (const std::string& path : list_subdirectories(root_path, ignored_error)) {
+    const std::optional<ScratchOwner> owner = read_scratch_owner(path);
+    const bool is_foreign = !is_of_cluster(owner, cluster_hash);
+    const bool is_empty = !has_runs(path);
+    if (owner && !(is_foreign && is_empty))
+      entries.emplace(is_foreign, is_empty, path.size(), path);
+  }
+  std::vector<std::string> paths;
+  paths.reserve(entries.size());
+  for (const auto& entry : entries) paths.push_back(std::get<std::string>(entry));
   return paths;
 }
 
@@ -194,9 +199,13 @@ std::map<dev_t, uint64_t> get_available_bytes_by_device(const std::vector<std::s
 
 }  // namespace
 
-bool has_stored_runs(const std::string& root_path, std::string_view cluster_name) {
+bool has_stored_runs(const std::string& root_path, std::optional<std::string_view> cluster_name) {
+  Status ignored_error;  // A run that is not found is recomputed.
   return std::ranges::any_of(
-      list_cluster_subdirectories(root_path, hash_cluster_name(cluster_name)), has_runs);
+      list_subdirectories(root_path, ignored_error), [&](const std::string& path) {
+        return has_runs(path) && (!cluster_name || is_of_cluster(read_scratch_owner(path),
+                                                                 hash_cluster_name(*cluster_name)));
+      });
 }
 
 ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, ScratchSpace& space)
@@ -245,9 +254,9 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
     }
     space->root_paths_.push_back(root_path);
     RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), space->lock_subdirectory(root_path));
+    space->probe_paths_.push_back(get_identity_path(space->directories_.back().path));
     storage::check_mount(root_path).IgnoreError();  // Makes the mount known.
   }
-  space->probe_path_ = get_identity_path(space->directories_.at(0).path);
   RS_ASSIGN_OR_RETURN(space->worker_id_, load_worker_id(space->directories_.at(0).path));
   space->file_system_id_ = fmt::format("{} {}", get_host_name(), get_boot_id());
   for (const auto& [device, size_bytes] : get_available_bytes_by_device(space->root_paths_)) {
@@ -268,10 +277,9 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::take_subdirectory(std::strin
   return LockedDirectory{std::move(path), std::move(lock), {attributes.st_dev, attributes.st_ino}};
 }
 
-// The first free subdirectory may have been this cluster's under another name.
 Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
     const std::string& root_path) const {
-  for (std::string& path : list_cluster_subdirectories(root_path, cluster_hash_)) {
+  for (std::string& path : list_preferred_subdirectories(root_path, cluster_hash_)) {
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
     if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
   }
@@ -327,7 +335,13 @@ Status ScratchSpace::ensure_writable_directory(size_t index) {
     // After any other error the subdirectory may still be there, and without its lock another
     // worker would get the same id.
     if (!absl::IsNotFound(cause)) return cause;
-    RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));
+    // After a remount, its own path still has its id.
+    FileDescriptor lock;
+    if (check_path_owners(directory.path).ok())
+      lock = try_lock_directory(directory.path).value_or(FileDescriptor());
+    RS_ASSIGN_OR_RETURN(directory, lock.is_open()
+                                       ? take_subdirectory(directory.path, std::move(lock))
+                                       : lock_subdirectory(root_paths_[index]));
   }
   // Other errors are left to the write, since access ignores the capabilities of the process.
   if (::access(directory.path.c_str(), W_OK) == 0 || errno != EROFS) return absl::OkStatus();
@@ -468,13 +482,15 @@ void ScratchSpace::measure_capacity() {
 
 // A file system without O_DIRECT is not probed.
 bool ScratchSpace::probe_disk() const {
-  Status status = inject_fault("scratch.probe");
-  alignas(kDirectIoAlignmentBytes) char block[kDirectIoAlignmentBytes];
-  const FileDescriptor file(::open(probe_path_.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  if (!file.is_open() || ::read(file.get(), block, sizeof(block)) < 0) {
-    status.Update(make_errno_error(errno, "read", probe_path_));
-  }
-  return !is_timeout_error(status);
+  return std::ranges::any_of(probe_paths_, [](const std::string& path) {
+    Status status = inject_fault("scratch.probe");
+    alignas(kDirectIoAlignmentBytes) char block[kDirectIoAlignmentBytes];
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+    if (!file.is_open() || ::read(file.get(), block, sizeof(block)) < 0) {
+      status.Update(make_errno_error(errno, "read", path));
+    }
+    return !is_timeout_error(status);
+  });
 }
 
 uint64_t ScratchSpace::get_free_bytes() const {

@@ -1,9 +1,9 @@
 // The scratch directories of one worker: locks, identity, placement of files and the size limit.
 //
 // A worker locks one subdirectory `rangesort-worker-N` of each scratch directory: a free one of its
-// cluster, first those with runs, or else the first free one. It holds `worker_id`, unfinished
-// files UNIQUE.tmp and runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files with other names are never read
-// or deleted.
+// cluster, or else of another, first those with runs. It holds `worker_id`, unfinished files
+// UNIQUE.tmp and runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files with other names are never read or
+// deleted.
 #pragma once
 
 #include <sys/types.h>
@@ -26,8 +26,9 @@ namespace rangesort::worker {
 
 class ScratchSpace;
 
-// Returns whether the cluster has a subdirectory with a run in the scratch directory `root_path`.
-bool has_stored_runs(const std::string& root_path, std::string_view cluster_name);
+// Returns whether a subdirectory of the scratch directory `root_path` has a run. Given a
+// `cluster_name`, only those of that cluster count.
+bool has_stored_runs(const std::string& root_path, std::optional<std::string_view> cluster_name);
 
 // Owns a path in scratch and its share of the size limit. Destruction deletes the file, or leaves
 // that to ScratchSpace::retry_deletions.
@@ -121,7 +122,7 @@ class ScratchSpace {
   void measure_capacity();
 
   // Reads a block past the page cache, and so waits while the first disk is stalled. Returns
-  // false if it times out.
+  // false if every disk times out.
   bool probe_disk() const;
 
   // Neither waits for a disk.
@@ -153,7 +154,7 @@ class ScratchSpace {
   uint64_t limit_bytes_ = 0;
   uint64_t cluster_hash_ = 0;
   std::string worker_id_;
-  std::string probe_path_;
+  std::vector<std::string> probe_paths_;
   std::string file_system_id_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;

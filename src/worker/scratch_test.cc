@@ -153,6 +153,17 @@ TEST_F(ScratchSpaceTest, KeepsFilesOfAnAbsentWorkerForItsOwnRetention) {
   }
 }
 
+TEST_F(ScratchSpaceTest, ReturnsToItsOwnSubdirectoryAfterARemount) {
+  const auto first = open_space();
+  const auto second = open_space();
+  const fs::path old_root = root_.string() + ".old";
+  fs::rename(root_, old_root);
+  fs::copy(old_root, root_, fs::copy_options::recursive);
+  EXPECT_EQ(fs::path(second->create_file(1).value().get_path()).parent_path(),
+            root_ / "rangesort-worker-1");
+  fs::remove_all(old_root);
+}
+
 class RunStoreTest : public ScratchSpaceTest {
  protected:
   RunStoreTest() {
@@ -207,6 +218,14 @@ class RunStoreTest : public ScratchSpaceTest {
   std::unique_ptr<ScratchSpace> space_;
   std::unique_ptr<RunStore> store_;
 };
+
+TEST_F(RunStoreTest, KeepsARunWhoseFileSystemIsDisconnected) {
+  ASSERT_TRUE(add_run(0).ok());
+  store_->report_lost_run(kSealHash, 0, get_reader(0).get(),
+                          make_errno_error(ENOTCONN, "read", "run"));
+  EXPECT_EQ(lost_names_, Names{0});
+  EXPECT_TRUE(store_->get_run_reader(kSealHash, 0).ok());
+}
 
 TEST_F(RunStoreTest, AdoptsOnlyCompleteRunsAfterRestart) {
   for (const uint32_t run_id : {0, 5, 9}) ASSERT_TRUE(add_run(run_id).ok());

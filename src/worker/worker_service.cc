@@ -37,6 +37,8 @@ constexpr std::chrono::years kMaxRetention(100);  // A time point spans 292 year
 // One in each period. The last reports the readable runs within the coordinator's
 // inventory_timeout of 10 s, after which it would recompute those too.
 constexpr uint32_t kMaxInventoryAttemptCount = 8;
+// A complete reply follows if the runs become readable while a job waits for scratch.
+constexpr uint32_t kMaxLateInventoryAttemptCount = 300;
 // Holds the key indexes of about 400 MB of the smallest runs. Below 80 MiB of --memory, part of it
 // is in the allowance above that.
 constexpr uint64_t kMinIndexCacheBytes = 4 * kMiB;
@@ -346,7 +348,10 @@ void WorkerService::try_send_inventory() {
   InventoryRequest& request = *inventory_request_;
   const RunStore::Inventory inventory = runs_->read_inventory(request.run_set_id, request.plan);
   if (!inventory.transient_error.ok()) {
-    ++request.attempt_count;
+    if (++request.attempt_count > kMaxInventoryAttemptCount) {
+      if (request.attempt_count >= kMaxLateInventoryAttemptCount) inventory_request_.reset();
+      return;
+    }
     log_warning("inventory_incomplete attempt_count={}: {}", request.attempt_count,
                 get_message(inventory.transient_error));
     if (request.attempt_count < kMaxInventoryAttemptCount) return;
@@ -357,7 +362,7 @@ void WorkerService::try_send_inventory() {
     *message.mutable_inventory()->add_runs() = describe_stored_run(run);
   }
   outbox_.add_message(std::move(message));
-  inventory_request_.reset();
+  if (inventory.transient_error.ok()) inventory_request_.reset();
 }
 
 Status WorkerService::delete_scratch_data() {

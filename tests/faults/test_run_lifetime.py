@@ -100,6 +100,7 @@ def test_cluster_with_fewer_workers_uses_and_deletes_the_runs_of_the_others(clus
                "the workers leave")
     if not has_logs:
         shutil.rmtree(directory / "logs")
+        directory = directory.rename(cluster.directory / "moved-host")
     start_host(1)
     assert cluster.run_job(job)["maps"]["reruns"] == 0
     check_output(job)

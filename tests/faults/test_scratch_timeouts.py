@@ -3,6 +3,7 @@
 from support.checker import check_output
 from support.gated_job import GatedJob
 from support.records import create_job, make_records
+from support.scratch_timeouts import continue_job_during_timeouts
 
 
 def test_runs_that_cannot_be_opened_for_a_timeout_are_recomputed(cluster):
@@ -68,3 +69,7 @@ def test_small_worker_replaces_a_large_one_whose_writes_time_out(cluster):
     assert large_worker.count_faults("scratch.write", "etimedout")
     assert cluster.list_events(status["job_id"], "plan_discarded")
     check_output(job)
+
+
+def test_runs_are_adopted_after_timeouts_that_outlast_the_first_inventory(cluster):
+    continue_job_during_timeouts(cluster)

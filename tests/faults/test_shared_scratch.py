@@ -12,6 +12,7 @@ from support.cluster import Cluster
 from support.process import wait_until
 from support.records import create_job, make_records
 from support.storage import PosixStorage
+from test_run_lifetime import prepare_on_second_subdirectory
 from test_scratch_disks import create_random_job, prepare_job
 
 
@@ -85,14 +86,15 @@ def test_worker_that_joined_after_prepare_deletes_the_runs_of_a_lost_one(cluster
 
 
 def test_worker_keeps_its_runs_after_its_list_of_coordinators_has_changed(cluster):
-    [worker] = cluster.start(1)
     job = create_random_job(cluster, 10_000)
-    prepare_job(cluster, job)
+    _, worker = prepare_on_second_subdirectory(cluster, job)
+    worker_pid = worker.pid
     worker.terminate()
     option, addresses = cluster.get_coordinator_option()
     cluster.start_process("worker", option, f"{addresses},{cluster.reserve_address()}",
                           "--scratch", worker.scratch_directory)
-    wait_until(lambda: cluster.list_workers()[0]["state"] == "alive", "the worker returns")
+    wait_until(lambda: any(status["state"] == "alive" and status["process_id"] != worker_pid
+                           for status in cluster.list_workers()), "the worker returns")
     assert cluster.run_job(job)["maps"]["reruns"] == 0
     check_output(job)
 

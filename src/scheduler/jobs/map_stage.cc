@@ -244,6 +244,11 @@ void MapStage::handle_tick() {
     if (tasks_.get_need(index) < Need::kRelocation) update_need(index);
   }
   if (tasks_.has_queued_tasks()) update_compression();
+  if (read_timeout_time_ &&
+      job_.context.get_now() - *read_timeout_time_ > 2 * kPolicy.max_retry_delay) {
+    read_timeout_time_.reset();
+    if (tasks_.get_required_count() == 0) job_.shortage.clear();
+  }
   check_arena_sizes();
   tasks_.handle_tick();
 }
@@ -365,7 +370,10 @@ void MapStage::add_results(const std::vector<proto::MappedSplit>& results) {
 }
 
 void MapStage::handle_run_timeout(const Worker& worker, RunName name, const std::string& reason) {
-  if (read_timeouts_.record_timeout(worker.index)) handle_run_lost(worker, name, reason);
+  if (read_timeouts_.record_timeout(worker.index)) return handle_run_lost(worker, name, reason);
+  if (!worker.heartbeat.is_scratch_probe_late()) return;
+  job_.shortage = "waiting for scratch that times out: " + reason;
+  read_timeout_time_ = job_.context.get_now();
 }
 
 void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::string& reason) {

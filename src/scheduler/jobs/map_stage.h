@@ -112,6 +112,7 @@ class MapStage final : public Stage {
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;
   ReadTimeoutMonitor read_timeouts_{job_.context, job_.cluster.workers};
+  std::optional<Instant> read_timeout_time_;  // The last that has set the shortage.
   ShortageTimer arena_timer_;
   ShortageTimer scratch_timer_;
   // For each worker whose last map failed for lack of scratch, the most that it has since reported

@@ -8,7 +8,8 @@
 namespace rangesort::scheduler {
 
 // Decides when runs count as lost because their holder's reads of scratch fail with transient
-// errors. Those errors count as a stall: a shared network disk gives them to all workers at once.
+// errors. Those count as a stall: a shared network disk gives them to all workers at once. A worker
+// whose probe succeeds is not affected by such a fault, and can store a rerun.
 class ReadTimeoutMonitor {
  public:
   ReadTimeoutMonitor(const Context& context, const WorkerTable& workers)
@@ -22,7 +23,7 @@ class ReadTimeoutMonitor {
     period.end_time = now;
     size_t affected_count = 0;
     for (const Worker& worker : workers_.get_workers()) {
-      if (worker.is_connected() && is_affected(worker)) ++affected_count;
+      if (worker.is_connected() && worker.heartbeat.is_scratch_probe_late()) ++affected_count;
     }
     // A sole worker would rerun its maps on the same disk.
     const size_t worker_count = workers_.get_connected_count();
@@ -36,15 +37,6 @@ class ReadTimeoutMonitor {
     Instant start_time;
     Instant end_time;
   };
-
-  // A worker that gets no request has only its probe. A failed query is repeated within
-  // max_retry_delay.
-  bool is_affected(const Worker& worker) const {
-    const auto period = periods_.find(worker.index);
-    return worker.heartbeat.is_scratch_probe_late() ||
-           (period != periods_.end() &&
-            context_.get_now() - period->second.end_time < 2 * kPolicy.max_retry_delay);
-  }
 
   const Context& context_;
   const WorkerTable& workers_;
