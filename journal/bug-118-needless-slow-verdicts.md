@@ -28,6 +28,8 @@ A change of the scheduler gives a seed another run, so each cause has a test in 
 
 The model tester "review3" found a regression of the second fix: a new process counted as evidence that disks work before its first probe. Its heartbeats again report that probe as late, and only its `Hello` does not (`ProbeTimerTest`). It also showed that a first form of the charge, as the largest task, let five underestimated streams get backups.
 
+The model tester "disks3" found another on real processes: two holders that were slow from the start got their verdicts in different ticks, and runs moved from one to the other (183 s instead of 8 s). Maps now avoid a holder that is behind, even before its verdict (`RunsDoNotMoveToAHolderWhoseVerdictIsPending`). If the second holder becomes slow only after the move, those runs stay on it, as in 1.2: a run moves once.
+
 ## Open causes
 
 `tests/known_bugs/test_known_repeated_work.py` has an expected failure for each but the last.

@@ -396,6 +396,18 @@ TEST(StreamTrialTest, StreamThatEndsSoonGetsNoTrial) {
   EXPECT_EQ(job.cluster.attempts.get_attempt_count(), 1);
 }
 
+TEST(SlowHolderTest, RunsDoNotMoveToAHolderWhoseVerdictIsPending) {
+  Scenario scenario(4, 10);
+  for (const size_t index : {0, 1}) {
+    scenario.workers[index].busy_fraction = 1;
+    scenario.workers[index].serving_rate /= 50;
+    scenario.run_for(800ms);
+  }
+  scenario.run_for(30s);
+  EXPECT_EQ(scenario.count_map_reruns(), 20);
+  EXPECT_EQ(scenario.get_worker_status(1).run_count(), 10);
+}
+
 // The reruns take the memory of reduces, which then stop reporting the holder.
 TEST(UnreachableHolderTest, RerunsContinueWhileOneReducerStillReportsIt) {
   Scenario scenario(4, 10);  // The budget is 2 of 40 runs.

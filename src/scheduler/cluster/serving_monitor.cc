@@ -96,6 +96,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     const uint64_t served_bytes = holder.samples.empty() ? 0 : holder.samples.back().served_bytes;
     const std::chrono::duration<double> behind_time = now - holder.last_normal_rate_time;
     if (behind_time <= kPolicy.tick_interval) holder.last_normal_rate_bytes = served_bytes;
+    holder.is_behind = is_behind && holder.last_normal_rate_time < now;
     if (!is_behind) continue;
     // The window that showed it behind counts too, and must not overlap a general stall.
     const Duration duration =

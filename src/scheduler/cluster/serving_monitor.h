@@ -37,6 +37,11 @@ class ServingMonitor {
   bool is_late(WorkerIndex index) const {
     return context_.get_now() < get_holder(index).late_until;
   }
+  // Whether it was far slower than the others at the last update, however briefly.
+  bool is_behind(WorkerIndex index) const {
+    const Holder& holder = get_holder(index);
+    return holder.is_behind && holder.last_comparison_time == last_update_time_;
+  }
   bool is_stalled(WorkerIndex index) const {
     return context_.get_now() < get_holder(index).stalled_until;
   }
@@ -59,6 +64,7 @@ class ServingMonitor {
   struct Holder {
     std::deque<Sample> samples;  // The oldest is at least one window old, once there is one.
     bool is_saturated = false;
+    bool is_behind = false;
     bool is_probe_late = false;
     Instant probe_late_since;
     double rate = 0;             // Bytes per second of busy time, in the last window that had any.

@@ -136,7 +136,9 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
     return Rating::kUnable;
   }
   Rating rating = Rating::kPreferred;
+  // A run moves only once, so not to a holder that may be found slow next.
   if (health.state != HealthState::kHealthy ||
+      (policy_.kind == proto::MAP_TASK && cluster_.health.get_serving().is_behind(worker.index)) ||
       (worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]) ||
       context_.get_now() < cluster_.health.get_history(worker.index, policy_.kind).avoided_until) {
     rating = Rating::kAvoided;
