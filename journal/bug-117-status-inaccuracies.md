@@ -27,6 +27,8 @@ Rejected: a speed from the job's progress and phase times, which needs no new st
 
 The estimate still needs tasks that report their progress. If all tasks jump from 0 to 1 together, the first wave looks instantaneous, and the estimate is early until the third.
 
+The model tester "moves3" found two regressions of the first version. Every join restarted the estimate, so a worker in a crash loop suppressed the deadline warning (find 3); only a join with results does now. And an earlier job's outage counted as a queued job's duration (find 5); a running job of a comparable size now decides. `test_restarting_worker_does_not_suppress_the_deadline_warning` and `test_queued_job_is_not_compared_with_the_outage_of_an_earlier_job` failed before.
+
 ## Cost
 
 The state gains an optional field. A lost worker costs two log records for each retained job.

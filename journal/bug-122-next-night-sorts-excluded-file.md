@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. If `OUTPUT_URL` and `INPUT_URL` share no date, or 1.2 sorted the night, a repeat sorts the files of a moved `--exclude-sorted` output again unless it names the new URL, even if another job has reused the old one; always name the new URL. A first output of 1.2 still excludes its neighbours at their old URLs after a move; delete the old outputs, but keep their bucket, for three nights.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. If `OUTPUT_URL` and `INPUT_URL` share no date, or 1.2 sorted the night, a repeat sorts the files of a moved `--exclude-sorted` output again unless it names the new URL, even if another job has reused the old one; always name the new URL. A first output of 1.2 still excludes its neighbours at their old URLs after a move; delete the old outputs, but keep their bucket, for three nights. A late file that a repeat left out with `--exclude` stays unsorted after its repair, with status 0; end the exclusion as the manual describes.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -58,7 +58,9 @@ Since the fix of bug 184, a dated night records each file that it leaves to anot
 
 The model tester "core3" (find 1) showed that the comparison of outputs with different keys passed `--duplicate-files` twice.
 
-The model tester "moves3" showed that the relocation also moved an unrelated sibling: after `/data/sorted` became `/volume/sorted`, `/data/claims` was sought in `/volume`, and its files were sorted again. An output outside the moved one's parent now keeps its URL if it exists only there, which costs two `stat` or HEAD requests. `test_excluded_output_beside_the_moved_directory_keeps_its_url` failed before.
+The model tester "moves3" showed that the relocation also moved an unrelated sibling: after `/data/sorted` became `/volume/sorted`, `/data/claims` was sought in `/volume`, and its files were sorted again. An output outside the moved one's parent now keeps its URL if it exists only there, which costs two `stat` or HEAD requests. `test_excluded_output_beside_the_moved_directory_keeps_its_url` failed before. So does any output if the moved one has left a link (its find 2, `test_nights_that_leave_links_keep_their_unmoved_holder`).
+
+Its find 4 follows from the rule that a repeat's pattern lasts: a late file that was excluded as bad stays unsorted after its repair, with exit status 0. The repair procedure now names the step that ends the exclusion.
 
 ## Cost
 

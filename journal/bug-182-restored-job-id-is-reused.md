@@ -1,6 +1,8 @@
 # Bug 182: after a state restore, a night that is sorted again keeps its job id
 
-State: fixed
+State: partly fixed
+
+Known issue: If a night is sorted again by a job from a restored backup, without a file of which the next night skipped a copy, that copy stays refused (status 4). Sort it with `--duplicate-files keep`, in the command of "End an exclusion" in the manual.
 
 Found by the model tester "core2" (find 9).
 
@@ -19,6 +21,8 @@ A pin is the job id and the manifest's `commit_time`: `URL#job_id=JOB_ID@COMMIT_
 Rejected: the records' checksum, which stays if the same records get other ranges; and a new id for each continued job, which would break `wait` and the staging directory.
 
 By reading, the comparisons of job ids in input lists, which serve warnings and the nightly command's check of moved outputs, still take the two outputs for one.
+
+The model tester "moves3" (find 6) showed that a skipped copy still identifies its holder by the job id alone. That is not attempted; it needs the commit time in `skipped_copies`. `test_night_that_a_restored_job_sorts_again_releases_the_next_nights_copy` is its expected failure.
 
 ## Cost
 

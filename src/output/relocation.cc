@@ -33,7 +33,10 @@ Relocation::Relocation(const std::string& output_url, const InputList& list) {
   std::string new_url(get_first_output_url(resolved_url));
   std::string old_url = find_original_url(new_url, is_late_output_url(resolved_url), list);
   if (old_url.empty() || old_url == new_url) return;
-  old_parent_url_ = storage::get_parent_url(old_url);
+  // An output that has left a link may have moved alone.
+  if (storage::normalize_url(old_url).value_or(old_url) != new_url) {
+    old_parent_url_ = storage::get_parent_url(old_url);
+  }
   // The names in which both URLs end have moved together. The root would cover unrelated outputs.
   while (storage::get_base_name(old_url) == storage::get_base_name(new_url)) {
     std::string old_parent_url = storage::get_parent_url(old_url);
@@ -50,7 +53,7 @@ std::string Relocation::relocate_url(const std::string& url) const {
   if (old_directory_url_.empty() || !storage::is_below_url(url, old_directory_url_)) return url;
   std::string new_url =
       storage::join_url(new_directory_url_, url.substr(old_directory_url_.size() + 1));
-  if (storage::is_below_url(url, old_parent_url_)) return new_url;
+  if (!old_parent_url_.empty() && storage::is_below_url(url, old_parent_url_)) return new_url;
   // Equal names do not show how many of the output's ancestors have moved.
   const auto [entry, is_new] = has_stayed_.try_emplace(url);
   if (is_new) entry->second = !has_manifest(new_url) && has_manifest(url);

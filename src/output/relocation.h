@@ -16,8 +16,8 @@ class Relocation {
   // `list` was read from `output_url`.
   Relocation(const std::string& output_url, const InputList& list);
 
-  // An output outside the moved one's parent keeps its URL if it exists only there. Not
-  // thread-safe.
+  // An output that exists only at `url` keeps it, unless it was beside a moved one that left no
+  // link. Not thread-safe.
   std::string relocate_url(const std::string& url) const;
 
  private:

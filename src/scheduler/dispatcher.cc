@@ -90,7 +90,7 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
                       fmt::format("worker_id={} address={}", worker.get_id(), hello.address()),
                       is_routine);
   registry_.send_released_run_sets(worker);
-  if (execution_) execution_->handle_worker_joined(worker);
+  if (execution_) execution_->handle_worker_joined(worker, !hello.unacknowledged_results().empty());
   for (const proto::TaskResult& result : hello.unacknowledged_results()) {
     handle_result(worker, result);
   }

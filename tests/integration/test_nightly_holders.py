@@ -321,6 +321,17 @@ def test_excluded_output_beside_the_moved_directory_keeps_its_url(nights):
     assert sorted(path.name for path in (root / "sorted").iterdir()) == DAYS[:2]
 
 
+def test_nights_that_leave_links_keep_their_unmoved_holder(nights):
+    nights.deliver_file("shared", "s.dat")
+    sort_shared_nights(nights, DAYS[:2])
+    path = nights.storage.root / "sorted" / DAYS[1]
+    (nights.storage.root / "cold").mkdir()
+    path.symlink_to(path.rename(nights.storage.root / "cold" / DAYS[1]))
+    records = nights.deliver_file(DAYS[2], "a.dat")
+    sort_shared_night(nights, DAYS[2])
+    assert read_manifest(nights.make_job(DAYS[2]))["record_count"] == len(records)
+
+
 def test_unreadable_original_blocks_no_late_file_of_the_copy(nights):
     for day in DAYS[:2]:
         nights.deliver_file(day, "a.dat")

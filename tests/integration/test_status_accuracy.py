@@ -98,6 +98,36 @@ def test_slow_read_back_puts_the_deadline_at_risk(cluster, storage):
     assert cluster.get_status(job_id)["deadline_at_risk"]
 
 
+def test_restarting_worker_does_not_suppress_the_deadline_warning(cluster, storage):
+    job = create_job(storage, make_records(20_000), "--ranges", SLOW_RANGE_COUNT,
+                     "--deadline", "40s")
+    cluster.start(1, faults=SLOW_REDUCE_RULE)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda status: status["reduces"]["completed"] > 0)
+    cluster.coordinators[0].restart()
+    [worker] = cluster.start(1, faults=SLOW_REDUCE_RULE)
+    while not (status := cluster.get_status(job_id))["deadline_at_risk"]:
+        worker.restart(SLOW_REDUCE_RULE)
+        cluster.wait_for_workers()
+    assert (get_remaining_seconds(status) or 0) > 10
+
+
+def test_queued_job_is_not_compared_with_the_outage_of_an_earlier_job(cluster, storage):
+    """The earlier job waits until its deadline, and the later one has that long."""
+    cluster.start_coordinator()
+    job = create_job(storage, make_records(2000), "--ranges", 8)
+    earlier_id = cluster.submit_job(job.replace(options=(*job.options, "--deadline", "12s")))
+    cluster.wait_for_status(earlier_id, lambda status: status["deadline_at_risk"])
+    gate = cluster.create_gate()
+    cluster.start(1, faults=f"{SLOW_REDUCE_RULE},{gate.make_rule('verify.start', 9)}")
+    cluster.wait_for_job(earlier_id)
+    running_id = cluster.submit_job(job.replace(output="running"))
+    cluster.wait_for_status(running_id, get_remaining_seconds)
+    queued_id = cluster.submit_job(job.replace(output="queued", options=("--deadline", "11s")))
+    status = cluster.get_status(queued_id)
+    assert status["state"] == "queued" and not status["deadline_at_risk"]
+
+
 def test_suspended_job_keeps_its_deadline_warning(cluster, page):
     api = HttpApi(cluster)
     gate = cluster.create_gate()

@@ -1,5 +1,7 @@
 """Open bugs of the nightly script."""
 
+import shutil
+
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
@@ -109,3 +111,29 @@ def test_next_night_reports_a_removed_file_of_the_preceding_night(cluster, stora
     result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
     with expect_bug():
         assert result.returncode == 4
+
+
+@mark_known_bug(182)
+def test_night_that_a_restored_job_sorts_again_releases_the_next_nights_copy(cluster, storage):
+    cluster.state_url, backup_path = cluster.directory / "state", cluster.directory / "backup"
+    cluster.start(1)
+    nights, [coordinator] = Nights(cluster), cluster.coordinators
+    nights.deliver_file(DAY, "a.dat")
+    nights.sort_day(DAY, "--prepare")
+    coordinator.kill()
+    shutil.copytree(cluster.state_url, backup_path)
+    coordinator.start()
+    storage.write_file(f"scans/{DAY}/b.dat", nights.deliver_file(NEXT_DAY, "b.dat").tobytes())
+    nights.deliver_file(NEXT_DAY, "a.dat")
+    for day in (DAY, NEXT_DAY):
+        nights.sort_day(day)
+    coordinator.kill()
+    shutil.rmtree(cluster.state_url)
+    backup_path.rename(cluster.state_url)
+    coordinator.start()
+    nights.delete_output(DAY)
+    storage.delete_file(f"scans/{DAY}/b.dat")
+    nights.sort_day(DAY, expected_status=(0, 4))
+    result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
+    with expect_bug():
+        assert result.returncode == 0

@@ -223,8 +223,8 @@ bool JobExecution::try_adopt_attempt(Attempt& attempt) {
   return true;
 }
 
-void JobExecution::handle_worker_joined(Worker& worker) {
-  job_.statistics.restart_estimate();  // Its results and its inventory may hold earlier work.
+void JobExecution::handle_worker_joined(Worker& worker, bool has_results) {
+  if (has_results) job_.statistics.restart_estimate();  // They are earlier work.
   if (maps_) maps_->handle_worker_joined(worker);
 }
 

@@ -53,7 +53,7 @@ class JobExecution {
 
   // Returns false if the job has no use for an attempt from an earlier session or execution.
   bool try_adopt_attempt(Attempt& attempt);
-  void handle_worker_joined(Worker& worker);
+  void handle_worker_joined(Worker& worker, bool has_results);
   // Call when the worker's health changes or it starts draining.
   void handle_worker_changed(const Worker& worker);
   void handle_worker_disconnected(const Worker& worker);

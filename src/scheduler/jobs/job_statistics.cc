@@ -181,10 +181,14 @@ void JobStatistics::fill_queued_status(const proto::JobRecord& queued_job,
   status.set_blocked_reason("waiting for job_id=" + job_.job_id());
   if (!status.has_deadline_unix_ms()) return;
   const Duration running_time(counters_.estimated_total_ms());
-  const Duration own_time = queued_job.estimated_total_ms() > 0
-                                ? Duration(queued_job.estimated_total_ms())
-                                : std::max(scale_duration(running_time, job_, queued_job),
-                                           estimate_from_history(queued_job));
+  Duration own_time(queued_job.estimated_total_ms());
+  if (own_time == Duration()) {
+    own_time = scale_duration(running_time, job_, queued_job);
+    // An earlier job's time includes its outages, so a comparable running job is the better guide.
+    if (own_time == Duration() || 2 * job_.input_bytes() < queued_job.input_bytes()) {
+      own_time = std::max(own_time, estimate_from_history(queued_job));
+    }
+  }
   check_deadline(running_time * (1 - progress_) + own_time * (1 - status.progress()), status);
 }
 
