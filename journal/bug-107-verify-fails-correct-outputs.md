@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If a night skipped a copy, `verify --input` with the nights' input files can count that copy and fail a correct merge of the nights; name the nights' outputs in `--input`, or leave the copies out.
+Known issue: `verify --input` with the nights' input files fails a correct merge of the nights if a copy that a night skipped has been moved, or if its original is outside the merge; name the nights' outputs in `--input`, or leave the copies out.
 
 Found by the model tester "clients" (find 5), on 2b3457f.
 
@@ -20,9 +20,11 @@ Duplicates are found by content (bug 19). An omitted file has no digest, so it i
 
 The model tester "proof" (find 8, on 7398888) showed two more refusals. That URL made the listing refuse an output that was archived below its input, so it is left out there. And every output of the job's `--exclude-sorted` had to exist. A missing one now gives a notice, and the input files that it held count as unsorted: nothing shows whether it was merged or withdrawn.
 
-The model tester "copies" (find 7, on 5b6589e) showed that a merge failed against its nights' input if they had skipped copies, since only the merge's own options applied. This is open. Dropping files by URL was rejected, as it would bring back bug 19.
+The model tester "copies" (find 7, on 5b6589e) showed that a merge failed against its nights' input if they had skipped copies, since only the merge's own options applied. Dropping files by URL alone was rejected, as it would bring back bug 19.
 
 A fix (49183aa) left a file out if the input had its content more often than the output, up to the number of skipped copies that the merge inherited. The model tester "final" showed that it then accepted a merge that lacked a night: once the copy was removed, the original was taken for it (find 2). It also still failed a merge whose copy had a holder of release 1.0 (find 7). A wrong acceptance is worse than a false failure, so that fix was undone.
+
+A file is now left out if the output's input list has its URL as a skipped copy and not as a source, and another file that counts has its content. So each distinct content of the input must still be in the output, and no recorded digest is needed. A copy whose original is outside the merge still counts. Leaving it out by its recorded digest was rejected: nights that share an input record each other's files as copies, so a merge that lacks such a night would pass.
 
 The model tester "clients2" found two wrong acceptances that these fixes had caused, on e733443. An output below its input was listed as that input, so it was compared with itself (find 3); that is refused again, unless the listing skips it. And unmoved URLs in another order were taken for moved ones, so a late file with an omitted file's name was ignored (find 7); a URL that both lists have is no longer mapped. `test_output_is_not_compared_with_itself` (three of four cases) and `test_input_urls_in_another_order_hide_no_late_file` failed there.
 
@@ -34,4 +36,4 @@ None beyond that of bug 19. An archive with another layout still needs its omitt
 
 ## Tests
 
-Five cases of `test_verify_named_input.py` failed on 1.2 with exit status 1: archived input with a duplicate, with a duplicate of an inherited source, with an omitted file (directory and glob), and late outputs. `test_output_that_was_archived_below_its_input_is_verified` and `test_deleted_excluded_output_matters_only_for_the_files_that_it_held` failed after the first fix. The scripts of "clients" and "proof" pass. `test_merge_that_lacks_the_holder_of_a_removed_copy_is_a_problem` failed with the undone fix, with exit status 0. The false failures, find 7 included, have expected failures in `tests/known_bugs/test_known_earlier_outputs.py`.
+Five cases of `test_verify_named_input.py` failed on 1.2 with exit status 1: archived input with a duplicate, with a duplicate of an inherited source, with an omitted file (directory and glob), and late outputs. `test_output_that_was_archived_below_its_input_is_verified` and `test_deleted_excluded_output_matters_only_for_the_files_that_it_held` failed after the first fix. The scripts of "clients" and "proof" pass. `test_merge_that_lacks_the_holder_of_a_removed_copy_is_a_problem` failed with the undone fix, with exit status 0. `test_merge_is_verified_without_the_copies_that_its_nights_skipped` failed before the present rule, also with a holder of release 1.0. The copy whose original is outside the merge has an expected failure in `tests/known_bugs/test_known_earlier_outputs.py`.

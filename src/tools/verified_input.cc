@@ -69,6 +69,17 @@ void remove_deleted_outputs(proto::InputOptions& options, VerifyReport& report) 
   }
 }
 
+std::set<std::string> list_copy_urls(const output::InputList& list) {
+  std::set<std::string> urls;
+  if (!list.provenance) return urls;
+  for (const proto::SkippedCopy& copy : list.provenance->skipped_copies()) {
+    urls.insert(copy.file().url());
+  }
+  for (const proto::InputFile& file : list.files) urls.erase(file.url());
+  for (const proto::SourceFile& file : list.provenance->inherited_sources()) urls.erase(file.url());
+  return urls;
+}
+
 }  // namespace
 
 Result<VerifiedInput> list_named_input(const VerifyOptions& options,
@@ -111,6 +122,7 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   VerifiedInput input{
       .files = {listing.files.begin(), listing.files.end()},
       .skips_duplicates = request.input_options().duplicate_files() == proto::DUPLICATES_SKIP};
+  if (list.ok()) input.copy_urls = list_copy_urls(*list);
   for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
     input.inherited_contents.emplace(file.size_bytes() / manifest.record_size,
                                      file.digest().checksum());
@@ -121,14 +133,21 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
 std::vector<bool> find_skipped_duplicates(const VerifiedInput& input,
                                           std::span<const proto::ScanSummary> summaries) {
   std::vector<bool> is_duplicate(summaries.size());
-  if (!input.skips_duplicates) return is_duplicate;
+  if (!input.skips_duplicates && input.copy_urls.empty()) return is_duplicate;
+  enum class Kind { kRange, kSource, kCopy };
+  const auto get_kind = [&](const proto::InputFile& file) {
+    if (!file.sorted_output_url().empty()) return Kind::kRange;
+    return input.copy_urls.contains(file.url()) ? Kind::kCopy : Kind::kSource;
+  };
   std::set<std::pair<uint64_t, uint64_t>> contents = input.inherited_contents;
-  for (const bool is_range : {true, false}) {
+  for (const Kind kind : {Kind::kRange, Kind::kSource, Kind::kCopy}) {
+    const bool is_skippable =
+        kind == Kind::kCopy || (kind == Kind::kSource && input.skips_duplicates);
     for (size_t index = 0; index < summaries.size(); ++index) {
       const proto::ScanSummary& summary = summaries[index];
-      if (input.files[index]->sorted_output_url().empty() == is_range) continue;
+      if (get_kind(*input.files[index]) != kind) continue;
       const bool is_new = contents.emplace(summary.record_count(), summary.checksum()).second;
-      is_duplicate[index] = !is_new && !is_range && summary.record_count() > 0;
+      is_duplicate[index] = !is_new && is_skippable && summary.record_count() > 0;
     }
   }
   return is_duplicate;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <set>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,8 @@ namespace rangesort::tools {
 struct VerifiedInput {
   std::vector<OptionalFile> files;
   bool skips_duplicates = false;  // `files` may include some that --duplicate-files skip left out.
+  // The URLs that the job or its earlier outputs skipped as copies, and that none of them sorted.
+  std::set<std::string> copy_urls;
   // The record count and the checksum of each source of the earlier outputs among `files`.
   std::set<std::pair<uint64_t, uint64_t>> inherited_contents;
 };
@@ -27,7 +30,9 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
                                        const output::Manifest& manifest, VerifyReport& report);
 
 // Returns for each of `input.files`, whose content `summaries` describe, whether the job would skip
-// it as a duplicate. Names cannot tell: a skipped file may have been moved or replaced since.
+// it as a duplicate, or an earlier output did. Names alone cannot tell: a skipped file may have
+// been moved or replaced since. So a file is left out only if another one that counts has its
+// content.
 std::vector<bool> find_skipped_duplicates(const VerifiedInput& input,
                                           std::span<const proto::ScanSummary> summaries);
 

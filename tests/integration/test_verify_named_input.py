@@ -4,9 +4,10 @@ import json
 
 import pytest
 
-from support.inputs import InputTree
+from support.inputs import InputTree, convert_input_list_to_release_1_0
 
 SKIP = ["--duplicate-files", "skip"]
+KEEP = ["--duplicate-files", "keep"]
 
 
 @pytest.fixture
@@ -142,3 +143,44 @@ def test_merge_that_lacks_the_holder_of_a_removed_copy_is_a_problem(tree):
     assert verify_output(tree, "month", "next")["input_record_count"] == 50
     [problem] = verify_output(tree, "month", "in", "next", expected_status=1)["problems"]
     assert "but the input has record_count=100" in problem
+
+
+def sort_night_with_copy(tree):
+    tree.write_files("next/b.dat")
+    tree.write_records("next/a.dat", tree.records["in/a.dat"])
+    tree.sort(["next"], "next-day", ["next/b.dat"], ["--exclude-sorted", tree.get_url("day")])
+
+
+@pytest.mark.parametrize("is_holder_of_release_1_0", [False, True])
+def test_merge_is_verified_without_the_copies_that_its_nights_skipped(tree,
+                                                                      is_holder_of_release_1_0):
+    holder_job = tree.sort(["in"], "day", ["in/a.dat"])
+    if is_holder_of_release_1_0:
+        convert_input_list_to_release_1_0(holder_job)
+    sort_night_with_copy(tree)
+    tree.sort(["day", "next-day"], "month", ["in/a.dat", "next/b.dat"], KEEP)
+    for inputs in [("day", "next-day"), ("in", "next"), ("next", "in")]:
+        assert verify_output(tree, "month", *inputs)["input_record_count"] == 100
+    tree.write_records("next/unsorted-copy.dat", tree.records["in/a.dat"])
+    report = verify_output(tree, "month", "in", "next", expected_status=1)
+    assert report["input_record_count"] == 150
+    tree.storage.delete_file("next/unsorted-copy.dat")
+    tree.write_files("next/a.dat")
+    report = verify_output(tree, "month", "in", "next", expected_status=1)
+    assert report["input_record_count"] == 150
+
+
+def test_merge_that_lacks_the_holder_of_a_copy_is_a_problem(tree):
+    tree.sort(["in"], "day", ["in/a.dat"])
+    sort_night_with_copy(tree)
+    tree.sort(["next-day"], "month", ["next/b.dat"])
+    report = verify_output(tree, "month", "in", "next", expected_status=1)
+    assert report["input_record_count"] == 100
+
+
+def test_skipped_copy_that_was_sorted_later_counts(tree):
+    tree.sort(["in"], "day", ["in/a.dat"])
+    sort_night_with_copy(tree)
+    tree.sort(["next/a.dat"], "copy", ["next/a.dat"])
+    tree.sort(["day", "next-day", "copy"], "month", ["in/a.dat", "next/b.dat", "next/a.dat"], KEEP)
+    assert verify_output(tree, "month", "in", "next")["input_record_count"] == 150

@@ -10,8 +10,6 @@ from support.namespace import Namespace
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
-KEEP = ["--duplicate-files", "keep"]
-
 
 @pytest.fixture
 def tree(cluster):
@@ -25,11 +23,9 @@ def verify_output(tree, output, *inputs):
     return json.loads(result.stdout)
 
 
-def sort_night_with_copy(tree, is_holder_of_release_1_0=False):
+def sort_night_with_copy(tree):
     tree.write_files("in/a.dat", "next/b.dat")
-    holder_job = tree.sort(["in"], "day", ["in/a.dat"])
-    if is_holder_of_release_1_0:
-        convert_input_list_to_release_1_0(holder_job)
+    tree.sort(["in"], "day", ["in/a.dat"])
     tree.write_records("next/a.dat", tree.records["in/a.dat"])
     tree.sort(["next"], "next-day", ["next/b.dat"], ["--exclude-sorted", tree.get_url("day")])
 
@@ -40,18 +36,6 @@ def submit_during_outage(cluster, job):
                                  "--connect-timeout", "3s", expected_status=None)
     assert result.returncode == 0 or "is no longer mounted" in result.stderr
     return result.returncode
-
-
-@mark_known_bug(107)
-@pytest.mark.parametrize("is_holder_of_release_1_0", [False, True])
-def test_merge_is_verified_without_the_copies_that_its_nights_skipped(tree,
-                                                                      is_holder_of_release_1_0):
-    sort_night_with_copy(tree, is_holder_of_release_1_0)
-    tree.sort(["day", "next-day"], "month", ["in/a.dat", "next/b.dat"], KEEP)
-    assert verify_output(tree, "month", "day", "next-day")["ok"]
-    report = verify_output(tree, "month", "in", "next")
-    with expect_bug():
-        assert report["ok"]
 
 
 @mark_known_bug(107)
