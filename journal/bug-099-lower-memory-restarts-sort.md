@@ -1,8 +1,8 @@
 # Bug 99: sort with a lower --memory starts from zero
 
-State: open
+State: partly fixed
 
-Known issue: An interrupted `sort` refuses a `--memory` that is too low for its plan, and `--restart` discards all finished work. Repeat it with the original `--memory`.
+Known issue: An interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory. Repeat it with the original `--memory` to keep them.
 
 First recorded in [manual.md](manual.md), and listed as open by the model tester "known", on 2b3457f.
 
@@ -12,12 +12,22 @@ After 56 of 64 ranges, the repeat with 64 MiB instead of 256 MiB exited with sta
 
 ## Cause
 
-`check_worker_memory` (`src/cli/sort_command.cc`) refuses workers that are too small for the logged plan. No plan can be changed for less memory and keep its ranges.
+`check_worker_memory` (`src/cli/sort_command.cc`) refused workers that were too small for the logged plan. No plan could be changed for less memory and keep its ranges.
 
 ## Fix
 
-Not attempted yet. The limit was only documented.
+No larger worker can join a `sort`, so `PlanStage::replan_local_job` adapts the plan at once:
+
+1. If each window of a sealed job fits in a whole arena, and each range within the S3 upload limit, only the tasks' memory changes (`try_shrink_plan`). The job keeps its ranges.
+2. Otherwise the plan is discarded, as a cluster does after its timeout. The job keeps its runs.
+3. If no new plan is possible, the job fails with `plan_impossible`. A sealed job then keeps its ranges for a repeat with more memory.
+
+A range that does not fit could be kept by dividing the other ranges into smaller windows. That needs query rounds with fixed outer cuts, which the rebalancer lacks, and was not built. Default ranges of a large input fill a task's memory, so they usually take the second path. A cluster's jobs are unchanged.
+
+## Cost
+
+After the first path, a worker runs one task at a time, also if `--memory` is later raised by less than a task's size. A `--memory` that is too low by mistake can cost the written ranges, where it was refused before. The log has no new field: a `PlanChange` of a sealed job, which no release wrote, replaces only the plan.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_sort_resumes_with_a_lower_memory_limit`. It requires success, but does not check that the ranges are kept.
+All cases of `tests/integration/test_lower_memory.py` failed before with exit status 2. `test_interrupted_sort_resumes_with_less_memory` replaces the test of the refusal. The original script passes, with 8 further uploads. The rest has the expected failure `test_sort_keeps_a_written_range_that_exceeds_its_lower_memory`.

@@ -1,8 +1,6 @@
 # Bug 108: unchanged input is reported as changed
 
-State: partly fixed
-
-Known issue: Repeating a finished job is refused with `input_changed` if a file with a new version cannot be read; the message names the error. The output is intact: make the file readable, and repeat the command.
+State: fixed
 
 Found by the model testers "coordinator" (find 14) and "known", on 2b3457f.
 
@@ -18,7 +16,9 @@ The published input list does not restore a range file's checksum, so `InputDiff
 
 A published range's checksum is taken from its digest, so a restored output is compared by content, within the usual 4 GiB.
 
-The refusal for an unreadable file now says that the input may have changed, and gives the read error. Its reason is still `input_changed`, because the nightly command takes any other refusal of a published night for another job's output, and then checks no other night.
+The refusal for an unreadable file now says that the input may have changed, and gives the read error. Its reason is `input_unreadable`, unless another file has changed. The nightly command takes an unknown refusal of a published night for another job's output, so it handles this reason like `input_changed`, with its own message.
+
+With `--exclude-sorted`, which a night with neighbours has, the listing can fail on the file first. That refusal names the read error and has no reason, so the nightly command exits with status 2, as before.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A repeated merge reads up to 4 GiB of a restored output.
 
 ## Tests
 
-Both tests of `tests/integration/test_repeat_comparison.py` failed before the fix. The original script of the restored output passes. That of the unreadable file still fails for the reason, as does the expected failure `test_file_that_cannot_be_read_is_not_reported_as_changed`.
+In `tests/integration/test_repeat_comparison.py`, the tests of the restored input, of the refusal and of the nightly command failed before their fixes. `test_unreadable_file_hides_no_change_of_another` guards `input_changed`. Both original scripts pass.

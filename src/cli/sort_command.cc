@@ -34,16 +34,14 @@ Status cancel_unfinished_jobs(client::CoordinatorClient& client) {
   return {};
 }
 
-// A resumed job keeps its plan. No larger worker will join, so it would otherwise wait forever.
-Status check_worker_memory(const worker::WorkerOptions& worker, const proto::JobStatus& job) {
+void print_memory_notice(const worker::WorkerOptions& worker, const proto::JobStatus& job) {
   if (!proto::is_unfinished(job.state()) || worker.memory_bytes >= job.min_worker_memory_bytes())
-    return {};
-  return make_error(
-      StatusCode::kInvalidArgument,
-      "the tasks of unfinished job {} need --memory {}, and do not fit in --memory {}: "
-      "raise it, or add --restart to discard the job",
-      job.job_id(), format_binary_size(job.min_worker_memory_bytes()),
-      format_binary_size(worker.memory_bytes));
+    return;
+  console::print_notice(
+      fmt::format("the tasks of job {} need --memory {}; ranges that do not fit in --memory {} "
+                  "are planned and written again",
+                  job.job_id(), format_binary_size(job.min_worker_memory_bytes()),
+                  format_binary_size(worker.memory_bytes)));
 }
 
 // One execution of `sort`.
@@ -136,7 +134,7 @@ class LocalSort {
       return status;
     }
     is_resumable_ = true;
-    RS_RETURN_IF_ERROR(check_worker_memory(options_.worker, monitor.get_job()));
+    print_memory_notice(options_.worker, monitor.get_job());
     const Status status = monitor.wait_for_end();
     // If another job has published the output, an interrupted one of this state still has files.
     is_resumable_ = !monitor.get_job().cleaned_up() || !cancel_unfinished_jobs(client).ok();

@@ -86,6 +86,7 @@ void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& subm
 }
 
 // Gives each input file of the published job its current version, if that has the recorded content.
+// Sets `read_error` if the only files that may have changed are those that cannot be read.
 Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
                          std::string& warning, Status& read_error,
                          const std::stop_token& stop_token) {
@@ -94,6 +95,7 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
   std::vector<uint32_t> file_indexes;
   std::vector<proto::InputFile> files;  // Of file_indexes, with their current versions.
   uint64_t compared_bytes = 0;
+  size_t unreadable_count = 0;
   const auto compare_files = [&]() -> Status {
     const uint32_t record_size = job.request().record_size();
     RS_ASSIGN_OR_RETURN(
@@ -102,6 +104,7 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
     for (size_t index = 0; index < files.size(); ++index) {
       const proto::InputFile& file = files[index];
       read_error.Update(contents[index].status());
+      if (!contents[index].ok()) ++unreadable_count;
       if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
           sort::is_same_content(contents[index]->digest(), file.digest())) {
         versions[file_indexes[index]] = file.version();
@@ -127,6 +130,10 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
     }
   }
   RS_RETURN_IF_ERROR(compare_files());
+  if (!difference.has_same_files() ||
+      versions.size() + unreadable_count < difference.other_versions.size()) {
+    read_error = {};
+  }
   if (!versions.empty()) proto::set_pinned_versions(job, versions);
   return {};
 }

@@ -97,10 +97,24 @@ uint64_t find_median(std::vector<WorkerCapacity> workers,
   return get_value(*middle);
 }
 
-ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
-                             proto::Compression output_compression, uint64_t input_bytes) {
+// As compute_equal_share, with the encoder's workspace in the output buffer.
+TaskMemory compute_task_memory(uint64_t arena_bytes, uint64_t task_count,
+                               proto::Compression output_compression) {
   const uint64_t encoder_bytes =
       output_compression == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
+  const TaskMemory share = compute_equal_share(arena_bytes, task_count);
+  return {share.memory_bytes - encoder_bytes, share.output_buffer_bytes + encoder_bytes};
+}
+
+uint64_t get_max_s3_range_bytes(proto::Compression compression, uint64_t output_buffer_bytes) {
+  return compression == proto::COMPRESSION_NONE
+             ? get_max_upload_size(output_buffer_bytes)
+             : get_max_content_bytes(
+                   get_max_upload_size(output_buffer_bytes - kEncoderWorkspaceBytes));
+}
+
+ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
+                             proto::Compression output_compression, uint64_t input_bytes) {
   // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
@@ -117,10 +131,8 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
-    const TaskMemory share = compute_equal_share(
-        compute_memory_layout(worker.memory_bytes, 1).arena_bytes, count_slots(worker));
-    return TaskMemory{share.memory_bytes - encoder_bytes,
-                      share.output_buffer_bytes + encoder_bytes};
+    return compute_task_memory(compute_memory_layout(worker.memory_bytes, 1).arena_bytes,
+                               count_slots(worker), output_compression);
   };
   const uint64_t median_slot_bytes =
       find_median(workers, [&](const auto& worker) { return compute_slot(worker).memory_bytes; });
@@ -254,10 +266,7 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t r
   uint64_t min_count = 1;
   if (is_s3_url(request.output_url())) {
     const uint64_t max_file_bytes =
-        request.compression() == proto::COMPRESSION_NONE
-            ? get_max_upload_size(cluster.output_buffer_bytes)
-            : get_max_content_bytes(
-                  get_max_upload_size(cluster.output_buffer_bytes - kEncoderWorkspaceBytes));
+        get_max_s3_range_bytes(request.compression(), cluster.output_buffer_bytes);
     // Ranges of few records may have twice the mean size.
     if (input_bytes > max_file_bytes) min_count = 2 * input_bytes / max_file_bytes + 1;
     if (requested_count != 0 && requested_count < min_count) {
@@ -439,6 +448,35 @@ Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::Recor
       create_plan(job.request(), layout, get_capacity(job, workers, true), record_count, run_count,
                   job.shuffle_bytes(), keeps_ranges ? planned.range_count() : 0));
   plan.set_merge_fan_in(planned.merge_fan_in());
+  return plan;
+}
+
+std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
+                                           const sort::RecordLayout& layout, uint64_t arena_bytes,
+                                           uint64_t run_count) {
+  const proto::JobRequest& request = job.request();
+  const TaskMemory memory = compute_task_memory(arena_bytes, 1, request.compression());
+  proto::Plan plan = job.plan();
+  plan.set_slot_bytes(std::min(plan.slot_bytes(), memory.memory_bytes));
+  plan.set_output_buffer_bytes(memory.output_buffer_bytes);
+  plan.set_min_worker_memory_bytes(
+      find_min_worker_memory(plan.slot_bytes() + plan.output_buffer_bytes()));
+  plan.set_window_capacity(std::min(plan.window_capacity(),
+                                    get_window_capacity(plan.slot_bytes(), layout.get_record_size(),
+                                                        layout.get_key_size(), run_count)));
+  for (const proto::Range& range : job.ranges()) {
+    uint64_t record_count = range.max_count_error();
+    for (const proto::Window& window : range.windows()) {
+      if (window.record_count() + range.max_count_error() > plan.window_capacity())
+        return std::nullopt;
+      record_count += window.record_count();
+    }
+    if (is_s3_url(request.output_url()) &&
+        record_count * layout.get_record_size() >
+            get_max_s3_range_bytes(request.compression(), plan.output_buffer_bytes())) {
+      return std::nullopt;
+    }
+  }
   return plan;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/status.h"
@@ -32,6 +33,12 @@ Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::Reco
 Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
                                   const std::vector<WorkerCapacity>& workers, uint64_t record_count,
                                   uint64_t run_count);
+
+// Returns a plan whose one task takes at most `arena_bytes`, if it can write all of the job's
+// ranges. Requires: the job is sealed with `run_count` runs.
+std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
+                                           const sort::RecordLayout& layout, uint64_t arena_bytes,
+                                           uint64_t run_count);
 
 // Returns the size of a sample that divides `record_count` records into `part_count` parts.
 uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,

@@ -105,6 +105,10 @@ void apply_input_change(const InputChange& change, JobRecord& job) {
 }
 
 void apply_plan_change(const PlanChange& change, JobRecord& job) {
+  if (is_sealed(job)) {
+    *job.mutable_plan() = change.plan();
+    return;
+  }
   auto& splits = *job.mutable_splits();
   splits.MergeFrom(change.added_splits());
   std::sort(splits.pointer_begin(), splits.pointer_end(),

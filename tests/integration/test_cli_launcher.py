@@ -119,12 +119,10 @@ def test_supervised_workers_ignore_sigint(cluster, job):
     assert json.loads(process.stdout_path.read_text())["workers"] == {"alive": 2, "lost": 0}
 
 
-def test_resuming_with_less_memory_is_refused(cluster, job):
+def test_interrupted_sort_resumes_with_less_memory(cluster, job):
     larger_job = job.replace(options=("--memory", "64MiB"))
     start_blocked_sort(cluster, larger_job, "--workers", 2)[0].terminate()
-    error = run_sort(cluster, job, expected_status=2)["error"]
-    assert "need --memory 32 MiB, and do not fit in --memory 16 MiB" in error["message"]
-    assert run_sort(cluster, larger_job, "--workers", 1)["job_id"] in error["message"]
+    run_sort(cluster, job)
     check_output(job)
 
 

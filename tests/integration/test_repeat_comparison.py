@@ -1,5 +1,6 @@
 """The command of a finished job is repeated after its files got other versions."""
 
+import json
 import os
 import shutil
 
@@ -7,6 +8,7 @@ import pytest
 
 from support.inputs import InputTree
 from support.namespace import Namespace
+from support.nightly import Nights
 
 
 def drop_capabilities(cluster):
@@ -39,7 +41,41 @@ def test_refusal_names_the_error_of_a_file_that_cannot_be_compared(cluster):
     tree.write_files("input/a.dat", "input/b.dat")
     job = tree.sort(["input"], "output", ["input/a.dat", "input/b.dat"])
     path.chmod(0)
-    message = tree.submit(job, expected_status=2).stderr
+    result = tree.submit(job, expected_status=2)
+    assert json.loads(result.stdout)["error"]["reason"] == "input_unreadable"
+    message = result.stderr
     assert "may have changed" in message and "Permission denied" in message
     path.chmod(0o600)
     tree.submit(job, expected_status=0)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_unreadable_file_hides_no_change_of_another(cluster, is_deleted):
+    drop_capabilities(cluster)
+    cluster.start(1)
+    tree, root = InputTree(cluster), cluster.storage.root
+    tree.write_files("input/a.dat", "input/b.dat")
+    job = tree.sort(["input"], "output", ["input/a.dat", "input/b.dat"])
+    (root / "input/a.dat").chmod(0)
+    if is_deleted:
+        (root / "input/b.dat").unlink()
+    else:
+        tree.write_files("input/b.dat")
+    result = tree.submit(job, expected_status=2)
+    assert json.loads(result.stdout)["error"]["reason"] == "input_changed"
+
+
+def test_nightly_command_reports_an_unreadable_file_as_such(cluster):
+    drop_capabilities(cluster)
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file("2027-03-01", "a.dat")
+    nights.sort_day("2027-03-01")
+    path = cluster.storage.root / "scans/2027-03-01/a.dat"
+    path.chmod(0)
+    result = nights.sort_day("2027-03-01", expected_status=4)
+    assert "holds a file that cannot be read for a comparison" in result.stderr
+    assert "changed or removed" not in result.stderr
+    path.chmod(0o600)
+    nights.sort_day("2027-03-01")
+    nights.check_outputs()

@@ -2,20 +2,11 @@
 
 import pytest
 
-from support.checker import check_output
-from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
-from support.namespace import Namespace
 from support.nightly import Nights
 from support.records import create_job, make_records
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
-
-
-def drop_capabilities(cluster):
-    """Makes file modes apply to the cluster's processes, even if the test runs as root."""
-    namespace = cluster.enter_context(Namespace("mount"))
-    cluster.prefix = (*namespace.prefix, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
 
 
 @mark_known_bug(97)
@@ -33,28 +24,15 @@ def test_continued_job_deletes_the_ranges_that_it_discards_on_s3(cluster, storag
 
 
 @mark_known_bug(99)
-def test_sort_resumes_with_a_lower_memory_limit(cluster):
-    job = create_job(cluster.storage, make_records(1_000_000), "--ranges", 64, file_count=1)
+def test_sort_keeps_a_written_range_that_exceeds_its_lower_memory(cluster):
+    job = create_job(cluster.storage, make_records(400_000), "--ranges", 2)
     command = ("sort", *job.get_options(), "--workers", 1, "--threads", 1, "--memory")
-    first = cluster.start_process(*command, "256MiB", faults="output.create=enospc@57+")
+    faults = "output.create=enospc@2+"  # Each command can write one range.
+    first = cluster.start_process(*command, "256MiB", faults=faults)
     assert first.wait_for_exit() == 1 and "output_unwritable" in first.read_log()
-    result = cluster.run_command(*command, "64MiB", expected_status=None)
+    exit_status = cluster.start_process(*command, "16MiB", faults=faults).wait_for_exit()
     with expect_bug():
-        assert result.returncode == 0, result.stderr
-    check_output(job)
-
-
-@mark_known_bug(108)
-def test_file_that_cannot_be_read_is_not_reported_as_changed(cluster):
-    drop_capabilities(cluster)
-    cluster.start(1)
-    tree = InputTree(cluster)
-    tree.write_files("input/a.dat", "input/b.dat")
-    job = tree.sort(["input"], "output", ["input/a.dat", "input/b.dat"])
-    (cluster.storage.root / "input/b.dat").chmod(0)
-    result = tree.submit(job, expected_status=None)
-    with expect_bug():
-        assert b"input_changed" not in result.stdout
+        assert exit_status == 0
 
 
 @mark_known_bug(121)

@@ -379,10 +379,14 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   } else {
     RS_RETURN_IF_ERROR(submission.inputs.status());
   }
+  // The planner's errors have the output's path. If it fails a sealed job, only a plan for smaller
+  // workers was impossible.
+  const bool has_valid_plan = proto::is_sealed(job) && job.error().path() == request.output_url();
   const bool discards_plan =
       !has_same_ranges(request, job.request()) ||
       request.compression() != job.request().compression() ||
-      (has_failed && proto::has_code(job.error(), proto::ErrorCode::kPlanImpossible));
+      (has_failed && proto::has_code(job.error(), proto::ErrorCode::kPlanImpossible) &&
+       !has_valid_plan);
   const int64_t deadline_unix_ms = request.deadline_unix_ms();
   const bool is_running = job.state() == proto::RUNNING;
   if (!is_running) dispatcher_.queue_job(job);
@@ -510,7 +514,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
                    "comparison cannot read a file, so repair that and repeat the command: {}",
                    output_url, published.job_id(), change,
                    get_message(submission.comparison_error)),
-        kReasonInputChanged);
+        kReasonInputUnreadable);
   }
   const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
   if (job != nullptr && !job->released()) {

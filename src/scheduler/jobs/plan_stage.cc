@@ -4,6 +4,7 @@
 #include <map>
 
 #include "proto/job_error.h"
+#include "proto/persistent_state.h"
 #include "scheduler/tasks/slot_allocator.h"
 
 namespace rangesort::scheduler {
@@ -157,17 +158,46 @@ void PlanStage::check_worker_memory() {
       job.accepted_files().empty() ? kPolicy.shortage_timeout : kPolicy.storage_outage_timeout;
   const Cluster& cluster = job_.cluster;
   bool has_only_small_workers = false;
+  uint64_t arena_bytes = 0;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!is_usable_worker(cluster, worker)) continue;
     has_only_small_workers = !has_memory_for_plan(worker, job.plan());
     if (!has_only_small_workers) break;
+    arena_bytes = worker.hello.arena_bytes();
   }
   // The tasks of a commit fit every worker.
   if (!has_only_small_workers || job.phase() == proto::COMMIT) {
     memory_timer_.stop_timer();
     return;
   }
+  if (job.request().stops_with_client()) return replan_local_job(arena_bytes);
   if (memory_timer_.update_elapsed_time(cluster.workers, job_.context.get_now()) < timeout) return;
+  discard_plan(fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));
+}
+
+// All workers of `sort` have `arena_bytes`, and no larger one will join. The job keeps its ranges
+// if they fit, and else its runs.
+void PlanStage::replan_local_job(uint64_t arena_bytes) {
+  const proto::JobRecord& job = job_.job;
+  if (is_awaiting_workers()) return;
+  if (proto::is_sealed(job)) {
+    if (const std::optional<proto::Plan> plan = partition::try_shrink_plan(
+            job, job_.layout, arena_bytes, partition::rank_runs(job).names.size())) {
+      proto::LogRecord record;
+      *record.mutable_plan_change()->mutable_plan() = *plan;
+      job_.context.update_job(job, std::move(record));
+      job_.context.record_event(job, "plan_shrunk",
+                                fmt::format("memory={} bytes", plan->min_worker_memory_bytes()));
+      job_.needs_restart = true;
+      return;
+    }
+  }
+  // The job loses no range for a plan that it cannot have.
+  proto::JobRecord unplanned_job = job;
+  unplanned_job.clear_plan();
+  const Result<proto::PlanChange> change =
+      partition::plan_job(unplanned_job, job_.layout, get_worker_capacities(job_.cluster));
+  if (!change.ok()) return report_impossible_plan(change.status());
   discard_plan(fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));
 }
 

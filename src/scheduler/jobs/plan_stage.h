@@ -35,7 +35,8 @@ class PlanStage {
   void advance();
   // Returns the plan for the seal, or nothing while the workers cannot merge `runs`.
   std::optional<proto::Plan> try_complete_plan(const partition::RankedRuns& runs);
-  // Discards a plan for which only too small workers have been left for some time.
+  // Discards a plan for which only too small workers have been left for some time. Adapts that of
+  // `sort` at once.
   void check_worker_memory();
   // Withdraws the job's scratch error and discards its plan, if that leaves out smaller workers.
   void replan_after_scratch_error();
@@ -44,6 +45,7 @@ class PlanStage {
   bool is_awaiting_workers();
   Result<proto::PlanChange> create_plan_change(
       const std::vector<partition::WorkerCapacity>& capacities) const;
+  void replan_local_job(uint64_t arena_bytes);
   void discard_plan(std::string reason);
   void report_impossible_plan(const Status& cause);
 
