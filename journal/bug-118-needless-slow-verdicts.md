@@ -30,6 +30,8 @@ The model tester "review3" found a regression of the second fix: a new process c
 
 The model tester "disks3" found another on real processes: two holders that were slow from the start got their verdicts in different ticks, and runs moved from one to the other (183 s instead of 8 s). Maps now avoid a holder that is behind, even before its verdict (`RunsDoNotMoveToAHolderWhoseVerdictIsPending`). If the second holder becomes slow only after the move, those runs stay on it, as in 1.2: a run moves once.
 
+Seed 92047371 showed that the deletion of a bad stream's runs, for lack of scratch, also took those of its last logged result. They now stay.
+
 ## Open causes
 
 `tests/known_bugs/test_known_repeated_work.py` has an expected failure for each but the last.
@@ -46,6 +48,7 @@ The model tester "disks3" found another on real processes: two holders that were
 - A disk is slow at a fifth of the median holder's speed over 5.5 s, or after a stall of 4.4 s that most workers do not share, which is the manual's rule of the probe. It was compared with the fastest disk, and slow after a stall of 3.5 s. Absent workers are not counted (92011305).
 - That is also evaluated at each repeated assignment, since a read may be pending only between two samples (22016395).
 - An attempt has its true size. An optional one keeps its own: a later, required attempt of a file that had grown was charged in its place (91001001).
+- A client repeats a submission that is refused because a file changed again during its comparison. That reply has its own wording now, which the checker did not know (92042490).
 - A run continues after it exceeds the budget or the time limit, so that its output is checked.
 
 ## Cost

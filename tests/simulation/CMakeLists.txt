@@ -17,7 +17,7 @@ endforeach()
 # These once failed. tests/known_bugs/test_known_repeated_work.py has those that still do.
 foreach(seed 4601 12021528 12049960 13004145 15010692 15021310 15069759 15071286 15097515 16016521
              16025567 18009998 18030220 20005361 20019369 21037817 21042485 22016395 22037508
-             91001001 91002134 91005796 91006300 92038947)
+             91001001 91002134 91005796 91006300 92038947 92042490 92047371)
   add_test(NAME simulation/known_seed_${seed} COMMAND simulator --seed ${seed})
 endforeach()
 foreach(seed 1092 3283)

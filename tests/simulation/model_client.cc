@@ -111,6 +111,11 @@ void ModelClient::handle_refusal(const std::string& message) {
       (absl::StrContains(message, "holds the result of") && has_exclusions)) {
     return status_.set_state(proto::SUCCEEDED);
   }
+  // A file changed again during its comparison. The repeated command gets one of the other replies.
+  if (absl::StrContains(message, "whose input may have changed") &&
+      message.ends_with("the file has another version") && world_.input.get_history().size() > 1) {
+    return;
+  }
   world_.checker.check_condition(
       world_.input_checker.explains_refusal(message) ||
           (absl::StrContains(message, "other exclusions") && has_exclusions),

@@ -158,7 +158,14 @@ void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
 }
 
 bool RunCatalog::try_delete_provisional_runs(uint32_t index) {
-  const auto provisional_runs = std::exchange(entries_[index].stored_bytes_by_run, {});
+  Entry& entry = entries_[index];
+  auto provisional_runs = std::exchange(entry.stored_bytes_by_run, {});
+  // Those of an earlier version's result stay, because that content may be sent again.
+  const auto logged = job_.job.mapped_splits().find(entry.split.id());
+  if (logged != job_.job.mapped_splits().end()) {
+    for (const proto::RunSummary& run : logged->second.runs())
+      entry.stored_bytes_by_run.insert(provisional_runs.extract(run.name()));
+  }
   delete_copies(provisional_runs);
   changed_indexes_.insert(index);
   return !provisional_runs.empty();
