@@ -111,10 +111,13 @@ if [[ -z $day || $input_url != *"$day"* || $output_url =~ $LATE_OUTPUT_PATTERN ]
   ! date --utc --date "$day" &>/dev/null; then
   has_other_nights=false
 fi
-# Only the neighbours' outputs show which files of an input without the date are sorted.
+# Only the neighbours' outputs show which files of a list, or of an undated input, are sorted.
 neighbour_days=0
 if $has_other_nights && $excludes_outputs; then
-  for option in "${input_options[@]}"; do [[ $option == *"$day"* ]] || neighbour_days=$window_days; done
+  for option in "${input_options[@]}"; do
+    [[ $option == --input=*"$day"* ]] || neighbour_days=$window_days
+  done
+  [[ -z $(get_config_word 'input[-_]list') ]] || neighbour_days=$window_days
 fi
 if ! $has_other_nights || $excludes_outputs; then window_days=0; fi
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
+Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name, and at times a `sort` of raw input. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
 
 Found by the model tester "datapath" (find 2), on 2b3457f.
 
@@ -26,6 +26,8 @@ An earlier attempt was undone. If the spare scratch, beyond 1.015 times the inpu
 
 - A regression (find 5). Each pair of a map and a range takes 48 bytes of index, which the attempt ignored. With 8 equal workers, 200 MB, `--ranges 1000` and scratch of 1.04 times the input, 320 maps replaced 48. Their indexes took 15 MB instead of 2.3 MB, and the job ended in `scratch_exhausted`, where 1.2 succeeds.
 - The bug remained after `--prepare` (find 3), since a kept plan got no limit on its runs.
+
+The model tester "splits3" found two more remainders, which are not attempted and have no test. The obsolete runs of a file that was corrected under its name stay until its new maps succeed (find 3). And `sort` failed in 5 of 60 runs with 1.025 times the input, against 9 of 10 for 1.2, probably because the halving counts the partial runs of failed maps (find 4).
 
 ## Cost
 

@@ -62,6 +62,8 @@ The model tester "moves3" showed that the relocation also moved an unrelated sib
 
 Its find 4 follows from the rule that a repeat's pattern lasts: a late file that was excluded as bad stays unsorted after its repair, with exit status 0. The repair procedure now names the step that ends the exclusion.
 
+The model tester "splits3" (find 2) showed that an undated output with the nights' base name counted as another night, so its move went unnoticed for a night of 1.2. A night needs a date again. The third case of `test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed` failed before.
+
 ## Cost
 
 Four new options of `submit`, and two optional members of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. The client reads the input list of a replaced `--exclude-sorted` output.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A file that stays in a further `--input` without the date can be published twice if a night older than the last two is repeated, after three nights without an output, if the day's directory is a link to a path without the date, or once after the upgrade if 1.2 sorted it. A merge or read of both outputs is refused. Give each input a dated directory.
+Known issue: A file that stays in a further `--input` without the date can be published twice if a night older than the last two is repeated, after three nights without an output, if the day's directory is a link to a path without the date, if a night with `--exclude-sorted` starts while the preceding one runs, or once after the upgrade if 1.2 sorted it. A merge or read of both outputs is refused. Give each input a dated directory.
 
 Found by the model tester "final2" (find 1), on bfb08d1. Release 1.2 has it too.
 
@@ -36,6 +36,8 @@ The model tester "nightly3" found, on 2b23c79:
 The script sees typed URLs and the coordinator resolved ones, so a link can hide the date (find 4). Nights of 1.2 have no records, so a file whose holder has left the window at the upgrade is sorted once more (find 5); the changelog has the step. Neither has an expected failure of its own.
 
 Records lead only from a night to earlier ones within its window. A repeat of an old night does not see the later holders, and the next night does not see that repeat's late output. Leaving undated inputs out of a repeat was rejected, because it would lose the late files of an input with the date in another form.
+
+The model tester "splits3" (find 1) showed that a night with `--exclude-sorted` still ignored its neighbours if the file came from an input list. Any list now counts as undated; both cases of `test_night_with_an_exclusion_skips_the_sorted_files_of_its_input_list` failed before. Such a night does not wait for a neighbour that is still running, which stays open, without a test.
 
 ## Cost
 

@@ -216,8 +216,9 @@ bool are_different_nights(const std::string& url, const std::string& other_url) 
     std::erase_if(name, absl::ascii_isdigit);
     return name;
   };
-  return remove_digits(url) == remove_digits(other_url) &&
-         find_last_date(url) != find_last_date(other_url);
+  const std::string date = find_last_date(url);
+  return remove_digits(url) == remove_digits(other_url) && !date.empty() &&
+         date != find_last_date(other_url);
 }
 
 std::optional<std::string> get_range_output_url(std::string_view url) {

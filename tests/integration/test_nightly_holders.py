@@ -216,7 +216,7 @@ def convert_input_list_to_release_1_2(nights, day):
     nights.storage.write_file(path, content + checksum + b'"\n}\n')
 
 
-@pytest.mark.parametrize("name", ["urgent", f"urgent-{DAYS[1]}"])
+@pytest.mark.parametrize("name", ["urgent", f"urgent-{DAYS[1]}", "12-34-56"])
 def test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed(nights, name):
     nights.deliver_file(DAYS[0], "a.dat")
     sort_urgent_file(nights, DAYS[0], "first.dat")
@@ -330,6 +330,23 @@ def test_nights_that_leave_links_keep_their_unmoved_holder(nights):
     records = nights.deliver_file(DAYS[2], "a.dat")
     sort_shared_night(nights, DAYS[2])
     assert read_manifest(nights.make_job(DAYS[2]))["record_count"] == len(records)
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_night_with_an_exclusion_skips_the_sorted_files_of_its_input_list(nights, is_configured):
+    sort_urgent_file(nights, "claims", "first.dat")
+    nights.deliver_file("shared", "s.dat")
+    directory = nights.cluster.directory
+    urgent_url = nights.storage.get_url("sorted/urgent")
+    for day, exclusion in zip(DAYS, ([], ["--exclude-sorted", urgent_url])):
+        list_path = directory / ("list.txt" if is_configured else f"list-{day}.txt")
+        list_path.write_text(nights.storage.get_url("scans/shared/s.dat"))
+        (directory / "job.toml").write_text(f'input_list = "{list_path}"')
+        options = ["--config", directory / "job.toml"] if is_configured else [
+            "--input-list", list_path]
+        records = nights.deliver_file(day, "a.dat")
+        nights.sort_day(day, *options, *exclusion)
+    assert read_manifest(nights.make_job(DAYS[1]))["record_count"] == len(records)
 
 
 def test_unreadable_original_blocks_no_late_file_of_the_copy(nights):
