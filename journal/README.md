@@ -196,7 +196,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
 | [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | partly fixed |
 | [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | fixed |
-| [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | open |
+| [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | partly fixed |
 | [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | fixed |
 | [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | fixed |
 | [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | fixed |
@@ -205,7 +205,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [105](bug-105-remaining-ranges-refused.md) | The remaining ranges of a damaged output are refused as duplicates | fixed |
 | [106](bug-106-upload-refuses-plain-objects.md) | On S3, an unfinished upload makes --prepare refuse objects without an extension | fixed |
 | [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | partly fixed |
-| [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
+| [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | fixed |
 | [109](bug-109-s3-glob-lists-every-range.md) | On S3, a glob of over 64 outputs lists every range, and is refused for a year | fixed |
 | [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | partly fixed |
 | [111](bug-111-read-exits-2-after-records.md) | `read` exits 2 after it has written records | fixed |
@@ -215,7 +215,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
 | [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | fixed |
 | [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | fixed |
-| [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | open |
+| [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | partly fixed |
 | [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
 | [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | fixed |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
@@ -262,7 +262,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | fixed |
 | [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
 | [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
-| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | fixed |
+| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | partly fixed |
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
@@ -278,14 +278,14 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
-| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | fixed |
-| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | fixed |
+| [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | partly fixed |
+| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | partly fixed |
 | [183](bug-183-interrupted-call-is-permanent.md) | An interrupted system call counts as a permanent error | fixed |
 | [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | partly fixed |
 | [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | fixed |
 | [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | fixed |
 | [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | fixed |
-| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | fixed |
+| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | partly fixed |
 | [189](bug-189-outage-marks-worker-as-failed.md) | A brief outage makes a healthy worker count as failed | fixed |
 | [190](bug-190-verification-waits-for-job.md) | A verification waits for a running job's whole phase | fixed |
 | [191](bug-191-gateway-reply-omits-late-file.md) | One gateway reply makes a late job omit an intact file | fixed |
@@ -295,3 +295,5 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [195](bug-195-next-night-ignores-removed-file.md) | The next night exits with 0 although a night lacks a removed prepared file | open |
 | [196](bug-196-header-recipe-refuses-prepared-night.md) | The header recipe leaves a prepared night refused | fixed |
 | [197](bug-197-sort-leaks-staged-ranges.md) | An interrupted `sort` leaves its ranges if another job publishes first | fixed |
+| [198](bug-198-new-plans-delay-blocked-reason.md) | Each new plan restarts the wait for a blocked_reason | fixed |
+| [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | fixed |
