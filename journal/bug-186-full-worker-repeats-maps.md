@@ -14,9 +14,11 @@ While both holders were away, the full worker got two maps at a time, and each f
 
 ## Fix
 
-`MapStage::is_known_full` (`src/scheduler/jobs/map_stage.cc`) applies to a worker whose last map found no space, and that reports less than a run. It gets one map at a time. Once a map has failed everywhere, it gets none until it reports more space, or 30 s have passed. That last try fails the job, or continues it.
+A worker that reports less scratch than a run gets one map at a time (`MapStage::must_wait_for_scratch`). Once a map has failed everywhere, it gets none until it reports more space, or 30 s have passed. The tries after that fail the job, or continue it. While a worker that has just left may return, one failure on each full worker starts that wait.
 
-Rejected: making the first failure final. Two maps can fail each other for space that suffices for one, and `sort` fails at once on a final failure. Also rejected: giving no map to a worker that reports less than a run, since runs may compress.
+The first fix, e6e91da, allowed four failures. If one holder had six of the eight runs, that again gave 34 MB, once in CI. In 120 runs under load, the most is now 25 MB.
+
+Rejected: making the first failure final in general. Two maps can fail each other for space that suffices for one, and `sort` fails at once on a final failure. Also rejected: giving no map to a worker that reports less than a run, since runs may compress.
 
 ## Cost
 

@@ -39,15 +39,15 @@ void run_to_scratch_shortage(Scenario& scenario) {
   scenario.kill_worker(1);
   scenario.run_for(25s);
   ASSERT_THAT(scenario.get_status().blocked_reason(), HasSubstr("SCRATCH_FULL"));
-  ASSERT_EQ(scenario.count_map_reruns(), 4);
+  ASSERT_EQ(scenario.count_map_reruns(), 1);
 }
 
-TEST(FullWorkerTest, TriesOnceMoreBeforeTheJobFails) {
+TEST(FullWorkerTest, TriesAgainBeforeTheJobFails) {
   Scenario scenario(2);
   run_to_scratch_shortage(scenario);
   scenario.run_for(7s);
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
-  EXPECT_EQ(scenario.count_map_reruns(), 5);
+  EXPECT_EQ(scenario.count_map_reruns(), 3);
 }
 
 TEST(FullWorkerTest, GetsMapsAsSoonAsItHasMoreSpace) {

@@ -189,14 +189,14 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const Health& health = job_.cluster.health.get_health(worker.index);
   // The new run would be lost from the start, and its map would run again.
   if (health.runs == Availability::kLost) return Rating::kSuspended;
-  const uint64_t running_count = std::ranges::count_if(
-      job_.cluster.attempts.get_attempts_on(worker.index),
-      [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
-  if (is_known_full(worker, index, running_count > 0)) return Rating::kSuspended;
+  if (must_wait_for_scratch(worker, index)) return Rating::kSuspended;
   if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker) ||
       job_.cluster.health.get_serving().is_probe_hung(worker.index)) {
     return Rating::kLastResort;
   }
+  const uint64_t running_count = std::ranges::count_if(
+      job_.cluster.attempts.get_attempts_on(worker.index),
+      [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
   const bool is_repeated = !catalog_.get_entry(index).stored_bytes_by_run.empty();
@@ -207,16 +207,31 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
-// A run may compress, so only a failure shows that a worker is full. It then tries one map at a
-// time. Once a map fits nowhere, it tries again only with more space, or before the job fails.
-bool MapStage::is_known_full(const Worker& worker, uint32_t index, bool has_running_map) const {
-  const auto insufficient = insufficient_free_bytes_.find(worker.index);
+// A run may compress, so a worker that reports less space tries it, but one map at a time. Once a
+// map fits nowhere, it tries again only with more space, or before the job fails.
+bool MapStage::must_wait_for_scratch(const Worker& worker, uint32_t index) const {
   const uint64_t free_bytes = worker.heartbeat.scratch_free_bytes();
-  if (insufficient == insufficient_free_bytes_.end() || free_bytes >= get_run_bytes(index)) {
-    return false;
-  }
-  return has_running_map ||
-         (free_bytes <= insufficient->second && job_.context.get_now() < scratch_retry_time_);
+  if (free_bytes >= get_run_bytes(index)) return false;
+  const auto insufficient = insufficient_free_bytes_.find(worker.index);
+  return (insufficient != insufficient_free_bytes_.end() && free_bytes <= insufficient->second &&
+          job_.context.get_now() < scratch_retry_time_) ||
+         std::ranges::any_of(job_.cluster.attempts.get_attempts_on(worker.index),
+                             [](const Attempt* attempt) {
+                               return attempt->identity.kind() == proto::MAP_TASK &&
+                                      !attempt->is_stalled && !attempt->is_aborted();
+                             });
+}
+
+// Whether all present workers have proved full, while one that has just left may return.
+bool MapStage::is_awaiting_departed_worker(uint32_t index) const {
+  const WorkerTable& workers = job_.cluster.workers;
+  return tasks_.needs_required_attempt(index) &&
+         workers.has_recent_departure(&Worker::is_drained) &&
+         std::ranges::all_of(workers.get_workers(), [&](const Worker& worker) {
+           return !is_usable_worker(job_.cluster, worker) ||
+                  (insufficient_free_bytes_.contains(worker.index) &&
+                   worker.heartbeat.scratch_free_bytes() < get_run_bytes(index));
+         });
 }
 
 void MapStage::record_insufficient_scratch(WorkerIndex index) {
@@ -489,6 +504,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   if (cause == Failure::SCRATCH_FULL) {
     task_states_[index].has_lacked_scratch = true;
     record_insufficient_scratch(worker.index);
+    is_final = is_final || (!attempt.is_optional && is_awaiting_departed_worker(index));
     if (try_delete_bad_runs() || (is_final && is_checking_input())) return false;
     if (is_final && job_.context.get_now() >= scratch_retry_time_) {
       scratch_retry_time_ = job_.context.get_now() + kPolicy.shortage_timeout;

@@ -82,7 +82,8 @@ class MapStage final : public Stage {
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;
   uint64_t get_run_bytes(uint32_t index) const;
-  bool is_known_full(const Worker& worker, uint32_t index, bool has_running_map) const;
+  bool must_wait_for_scratch(const Worker& worker, uint32_t index) const;
+  bool is_awaiting_departed_worker(uint32_t index) const;
   void record_insufficient_scratch(WorkerIndex index);
   void update_compression();
   void handle_result(const Worker& worker, const proto::TaskResult& result);
