@@ -1,8 +1,6 @@
 # Bug 72: a worker exceeds its memory limit
 
-State: partly fixed
-
-Known issue: A worker of 16 MiB can exceed `--memory` plus 32 MiB by up to 6 MiB with 10,000 ranges, a long key and uncached runs. Give the container more memory.
+State: fixed
 
 Found by the model tester "datapath" (finds 3, 4 and 10), on 2b3457f.
 
@@ -16,19 +14,19 @@ Three allocations are outside the arena. Each worker keeps several copies of all
 
 ## Fix
 
-- **Cuts.** `partition/cut_memory.h` limits the cuts that a worker holds to 6 MiB plus a 64th of a slot; the worker takes what exceeds the 6 MiB from its read cache. Hints beyond that are thinned evenly, which any hints allow, and a larger count query is divided into rounds. With a key of 256 bytes and workers of 16 MiB, the peak was 55 MiB for 20,000 ranges and 107 MiB for 100,000. It is now 41 MiB for 20,000. A first limit of 8 MiB gave 44 and 45 MiB for the two, too near the allowed 48.
+- **Cuts.** `partition/cut_memory.h` limits the cuts that a worker holds to 6 MiB plus a 64th of a slot; the worker takes what exceeds 2 MiB from its read cache. Hints beyond that are thinned evenly, which any hints allow, and a larger count query is divided into rounds. With a key of 256 bytes and workers of 16 MiB, the peak was 55 MiB for 20,000 ranges and 107 MiB for 100,000. It is now 41 MiB for 20,000. A first limit of 8 MiB gave 44 and 45 MiB for the two, too near the allowed 48.
 - **Samples of a query.** The budget of a round follows the holder with the most runs, not the number of connected workers.
 - **Window.** A sample of zstd input uses a quarter of its slot and discards the other pages, so the window on the heap replaces them. Putting the window in the arena was rejected: the sample could wait for the memory of maps that wait for its cuts.
 
 Refusing many ranges was rejected, since more `--memory` would not have helped: it all goes to the arena. Reserving the cuts' memory in the arena was rejected, since a task with a large window may need two thirds of it.
 
-The model tester "limits2" found two more cases (finds 2 and 5, on 63691c1), of which the first remains. With uncached runs and a key of 256 bytes, the peak is 46 to 54 MiB from 10,000 ranges on. Neither `malloc_trim` after each query (47 to 50 MiB) nor a limit of 3 MiB for cuts (45 to 52 MiB) helped, so the cause is probably not the cuts; both were undone. A fixed `M_MMAP_THRESHOLD` of 32 to 128 KiB lowered the peak from 48 to 53 MiB to 44 to 50 MiB, so part of it is fragmentation of the heap. That was not adopted, since it still exceeds the limit and maps more buffers anew. It is too marginal for a strict expected failure.
+The model tester "limits2" found two more cases (finds 2 and 5, on 63691c1). With uncached runs and a key of 256 bytes, the peak was 46 to 54 MiB from 10,000 ranges on. Neither `malloc_trim` after each query (47 to 50 MiB) nor a limit of 3 MiB for cuts (45 to 52 MiB) helped; both were undone. The test with cached runs also failed once on a loaded machine, at 49.8 MiB. Part of the excess was fragmentation: a fixed `M_MMAP_THRESHOLD` alone gave 44 to 50 MiB. Once a job has over 2 MiB of cuts, a worker now sets that to 128 KiB, and shrinks its read cache by the excess, to as little as 4 MiB. The peak is 44 to 46 MiB up to 50,000 ranges, and at most 47.6 MiB in three runs with 200,000. With cached runs it fell from 40 to 46 MiB to 38 to 40 MiB, in 40 runs. `test_memory_limit_holds_with_many_ranges_and_uncached_runs`, marked `large`, failed before.
 
 With 60,000 paths of 3.9 KB, a worker reached 90 MiB, because a sample task had one extent, with its URL, for each of thousands of small files. A sample task now has about 1 MiB of URLs, which alone gave 44 MiB, and a split 256 KiB. `test_memory_limit_holds_with_many_long_paths` covers this, marked `large`.
 
 ## Cost
 
-Rounds of rebalancing in the job with 20,000 ranges: 24 before, 32 after. Jobs within the limit, about 15,000 cuts for small workers and a key of 28 bytes, and 55,000 for slots of 1 GiB, keep their hints. A zstd sample makes its worker fault its slot in again, once for each job. A job that 1.2 has already sampled keeps its hints.
+Rounds of rebalancing in the job with 20,000 ranges: 24 before, 32 after. Jobs within the limit, about 15,000 cuts for small workers and a key of 28 bytes, and 55,000 for slots of 1 GiB, keep their hints. A zstd sample makes its worker fault its slot in again, once for each job. After a job with over 2 MiB of cuts, a worker maps each allocation of 128 KiB or more anew until it restarts; this was not timed. A job that 1.2 has already sampled keeps its hints.
 
 ## Tests
 

@@ -45,13 +45,14 @@ class FetchLimits {
                     descriptor_count_ / 4);
   }
 
-  // Returns the size of the ReadCache: the memory of the connections that are not open, less
-  // `other_bytes`, and 8 MiB of the allowance above --memory, which holds the slices that 12
-  // reducers are receiving.
+  // Returns the size of the ReadCache: the memory of the connections that are not open, and 8 MiB
+  // of the allowance above --memory, which holds the slices that 12 reducers are receiving.
+  // `other_bytes` are taken from it, down to 4 MiB.
   uint64_t get_read_cache_bytes(uint64_t tls_connection_count, uint64_t other_bytes = 0) const {
     const uint64_t idle_bytes = get_idle_bytes();
-    return 8 * kMiB + idle_bytes -
-           std::min(idle_bytes, tls_connection_count * kIdleConnectionBytes + other_bytes);
+    const uint64_t size_bytes =
+        8 * kMiB + idle_bytes - std::min(idle_bytes, tls_connection_count * kIdleConnectionBytes);
+    return size_bytes - std::min(size_bytes - 4 * kMiB, other_bytes);
   }
 
   // Returns the limit on concurrent requests of each of `batch_count` reducers.

@@ -8,8 +8,11 @@
 
 namespace rangesort::partition {
 
-// Of the allowance above --memory. A worker takes any more from its read cache.
+// Of the allowance above --memory.
 inline constexpr uint64_t kCutAllowanceBytes = 6 * kMiB;
+// Beyond this, cuts and their queries also fragment the heap, so a worker takes their memory from
+// its read cache.
+inline constexpr uint64_t kMaxUncountedCutBytes = 2 * kMiB;
 
 // Counts the job's hints, and either their message or a query of as many cuts.
 constexpr uint64_t get_cut_memory_bytes(uint64_t cut_count, uint32_t key_size) {

@@ -303,8 +303,10 @@ Status WorkerService::apply_context(const proto::JobContext& context) {
   }
   excess_cut_bytes_ = std::max(partition::get_cut_memory_bytes(plan_->partition_cuts.size(),
                                                                plan_->layout.get_key_size()),
-                               partition::kCutAllowanceBytes) -
-                      partition::kCutAllowanceBytes;
+                               partition::kMaxUncountedCutBytes) -
+                      partition::kMaxUncountedCutBytes;
+  // By default glibc raises this threshold, and then keeps the freed vectors of each query.
+  if (excess_cut_bytes_ > 0) ::mallopt(M_MMAP_THRESHOLD, 128 * kKiB);
   runs_->activate_set({run_set_->get_id(), plan_, job_ ? job_->ranks : nullptr});
   run_set_->set_plan(context.has_partitioning() ? plan_ : nullptr);
   if (context.requests_inventory()) request_inventory();

@@ -1,5 +1,7 @@
 """A worker's memory limit, where cuts, samples or a decoder's window are large."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -81,4 +83,20 @@ def test_memory_limit_holds_with_many_long_paths(cluster, storage):
         job = Job(storage, records, (f"scans-{day}",), f"sorted-{day}", "0:10", options)
         cluster.run_job(job)
         options = ("--exclude-sorted", get_output_url(job))
+    assert max(worker.get_peak_rss_bytes() for worker in workers) <= 16 * MIB + RSS_OVERHEAD_BYTES
+
+
+@pytest.mark.large
+def test_memory_limit_holds_with_many_ranges_and_uncached_runs(cluster):
+    gate = cluster.create_gate()
+    workers = cluster.start(2, faults=gate.make_rule("reduce.start", 20))
+    job = create_job(cluster.storage, make_random_records(1_200_000, 256), "--ranges", 50_000,
+                     key="0:256")
+    cluster.run_job(job.replace(options=(*job.options, "--prepare")))
+    for path in (path for worker in workers for path in worker.list_run_files()):
+        with open(path, "rb") as file:
+            os.fdatasync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda _: cluster.count_faults("reduce.start", "block"))
     assert max(worker.get_peak_rss_bytes() for worker in workers) <= 16 * MIB + RSS_OVERHEAD_BYTES
