@@ -297,3 +297,4 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [197](bug-197-sort-leaks-staged-ranges.md) | An interrupted `sort` leaves its ranges if another job publishes first | fixed |
 | [198](bug-198-new-plans-delay-blocked-reason.md) | Each new plan restarts the wait for a blocked_reason | fixed |
 | [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | fixed |
+| [200](bug-200-stalls-without-blocked-reason.md) | A job with stalled and paused workers has no `blocked_reason` | open |

@@ -14,6 +14,7 @@ from support.known_bug import expect_bug, mark_known_bug
 RERUN_LIMIT = "I6: more than 1% of the maps reran"
 BUDGET = "I6: re-executed work exceeds lost work"
 TIME_LIMIT = "I8: a job finished late"
+NO_PROGRESS = "a job made no progress for 60 s"
 
 
 @pytest.mark.parametrize(("seed", "violation"), [
@@ -25,7 +26,8 @@ TIME_LIMIT = "I8: a job finished late"
         (92011190, BUDGET, 118, "write_backlog_hastens_a_verdict"),
         (92027966, BUDGET, 118, "verdict_among_mostly_slow_disks"),
         (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
-        (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk")]])
+        (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk"),
+        (92053213, NO_PROGRESS, 200, "stalls_and_pauses_give_no_blocked_reason")]])
 def test_seed_stays_within_its_limits(seed, violation):
     result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--seed", str(seed)],
                             capture_output=True, text=True)
