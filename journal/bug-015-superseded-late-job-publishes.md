@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
+Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again. On POSIX, a leader paused in the commit of a late job whose night is deleted can publish it after `wait` or `cancel` reported its end, if its successor's cleanup is slow or fails; end the old leader, and delete that output. On S3, after a takeover in the commit, an empty output whose manifest was moved and whose URL was reused loses its input list; copy the whole output before you move its manifest. A late job there ends with `commit_unknown` if its night's manifest is absent at the takeover and returns during an outage; repeat the command.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -76,6 +76,23 @@ The model tester "final2" showed on bfb08d1 that this warning stays after the ma
 again, because it is part of the published manifest (find 6). That is open: a repair needs the commit
 to wait for the excluded manifest, and was not attempted. The expected failure is
 `test_exclusion_that_was_briefly_unreadable_leaves_no_warning`.
+
+## Still open
+
+The model tester "commit4" found these in 266a518, 4da8309, cae0555 and 0969eed. Each needs a takeover
+within the commit. No repair was attempted.
+
+- Find 2, a regression against 1.2, which succeeds with a warning. On POSIX, the leader is paused before
+  its rename, and the successor's unlink is slow or fails (both by fault points). `wait` exits 1, after
+  EIO `cancel` exits 0, and then the whole output appears. `stop_publishers` does nothing on POSIX, and
+  the decision is withdrawn before the cleanup, so the deletion does not always precede the report.
+- Find 3, also in 1.2. On S3, a job without ranges is published, and its leader dies before it logs
+  that. The manifest is moved, the URL reused, and the job cancelled. Cleanup deletes the input list, so
+  the restored manifest fails `verify`. A decision without ranges logs no hash, and another job's
+  manifest withdraws it.
+- Find 7, by reading new in 266a518. On S3, the excluded manifest is absent at the takeover, and returns
+  while the abort gets status 503 for 36 s. The job ends with `commit_unknown`; a repeat succeeds.
+  `stop_publishers` has deleted `.unfinished`, which only the preparation of the output creates again.
 
 ## Cost
 

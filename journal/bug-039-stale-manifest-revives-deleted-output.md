@@ -1,6 +1,8 @@
 # Bug 39: on S3, an old leader writes its manifest into a deleted output
 
-State: fixed
+State: partly fixed
+
+Known issue: On S3, a paused leader or a delayed request can still publish a failed or cancelled job after a takeover in its commit: if it failed with `output_exists` and the other manifest is deleted, if two replaced leaders resume, or if the state was restored from before the commit. End replaced leaders and `cancel` the job before you delete a manifest, and delete an output that appears afterwards.
 
 Found by the model tester "leads" (find 5), on 2b3457f.
 
@@ -46,6 +48,27 @@ request can leave an empty upload, or its marker.
 
 Rejected: the publisher deletes its manifest if it finds the ranges gone afterwards. A delayed PUT may
 have no publisher left, and a stale DELETE could remove a later job's manifest, which is worse.
+
+## Still open
+
+The model tester "commit4" found these in 266a518, 4da8309, cae0555 and 0969eed. No repair was attempted.
+
+- Find 1. Another job publishes the URL during the takeover, the successor fails the job with
+  `output_exists`, and the user deletes that manifest. This withdrawal does not call `stop_publishers`,
+  and the delayed cleanup discards its result. The job is then published in four ways:
+  - a: the paused leader resumes, and the job stays `failed`. Also in 1.2.
+  - b: it resumes during `cancel`, between the cleanup's listing and the deletion of `.unfinished`. By
+    reading, this is a regression of 266a518, which removed `stop_publishers` from the cleanup; 1.2
+    publishes without that timing too.
+  - c: the abort gets status 503, `cancel` exits 0, and the delayed request arrives.
+  - d: the unfinished output was deleted with the upload's marker, so `cancel` aborts nothing, and the
+    delayed request lists absent files. Also in 1.2.
+- Find 5. One leader is paused in the publication of a superseded job, and a second while it prepares
+  the output. A third withdraws the decision, and the job is cancelled. The second then creates
+  `.unfinished` again, which is not fenced, and the first publishes the retained ranges.
+- Find 8, also in 1.2. The request is delayed, a state from before the decision is restored, and the
+  excluded night is deleted. `wait` exits 1 with `input_unreadable`, and then the output appears. Without
+  a logged decision nothing calls `stop_publishers`; only `cancel` aborts the upload.
 
 ## Cost
 

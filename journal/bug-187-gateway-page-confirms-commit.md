@@ -1,6 +1,8 @@
 # Bug 187: a gateway's page with status 200 confirms a file of the commit
 
-State: fixed
+State: partly fixed
+
+Known issue: If a gateway answers the abort of a manifest's upload with status 200 and plain text after a takeover, and the unfinished output was deleted, a delayed request can write the manifest of a cancelled job. Delete that manifest, and let the gateway report an outage with status 503.
 
 Found by the model tester "clients3" (find 2), on 6491d93. Release 1.2 has it too.
 
@@ -21,6 +23,10 @@ Requiring the request id was rejected, since some stores send none. A page that 
 The model tester "paths3" (find 1) showed that the first version also required an ETag of the reply about a bucket's versioning, so no job started on a store without request ids. `test_store_without_request_ids_serves_a_job` failed on it.
 
 Its find 4 was a page with status 206, 202 or 204. The rule now covers every status of success; the test's cases with 206 failed before.
+
+## Still open
+
+The model tester "commit4" (find 6) answered one `AbortMultipartUpload` of a superseded job with status 200 and `text/plain`, after its unfinished output was deleted. A manifest appeared after `cancel`. `S3Client` accepts any success without HTML for a DELETE, and `abort_uploads` does not list the uploads again. The abort is new since 1.2. No repair was attempted.
 
 ## Cost
 
