@@ -29,6 +29,8 @@ An earlier attempt was undone. If the spare scratch, beyond 1.015 times the inpu
 
 The model tester "splits3" found two more remainders, which are not attempted and have no test. The obsolete runs of a file that was corrected under its name stay until its new maps succeed (find 3). And `sort` failed in 5 of 60 runs with 1.025 times the input, against 9 of 10 for 1.2, probably because the halving counts the partial runs of failed maps (find 4).
 
+A job can still report a shortage that it outlasts, in about 1 of 15 runs under load, and `sort` fails at that point. In the one log that was traced, two maps had failed each other on a worker that seemed to have room for one, so nothing was halved. Correcting for stale heartbeats did not remove it (3 of 72 runs), and was undone. The test therefore waits for the job's end.
+
 ## Cost
 
 Each round of halving follows at least three failed maps, logs the file list, and has the workers list their runs. The total of `maps` grows, and the event `maps_divided` is new.

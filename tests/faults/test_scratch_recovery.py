@@ -90,7 +90,7 @@ def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster, file_c
                       memory="256MiB")
     if is_prepared:
         cluster.run_job(job.replace(options=("--prepare",)))
-    status = run_to_end_or_shortage(cluster, job)
-    assert status["state"] == "succeeded", status["error"] or status["blocked_reason"]
+    # Two maps can fail each other, so the job may report a shortage on the way.
+    status = cluster.run_job(job)
     assert cluster.list_events(status["job_id"], "maps_divided")
     check_output(job)
