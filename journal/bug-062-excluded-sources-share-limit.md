@@ -26,7 +26,7 @@ The coordinator's memory for a listing grows with all excluded sources, without 
 
 ## At the limit
 
-Four nightly commands ran with 1,380,000 files of 200 bytes for each night, on tmpfs, with four workers and 6c00ffa. Each exited with status 0, and its output had 2,760,000 records. The machine was overloaded, so the times are upper bounds.
+Four nightly commands ran with 1,380,000 files of 200 bytes for each night, on tmpfs, with four workers and a build from just before 6c00ffa. Each exited with status 0, and its output had 2,760,000 records. The machine was overloaded, so the times are upper bounds.
 
 | Night | Excluded sources | Coordinator's peak memory | Duration |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory. Repeat it with the original `--memory` to keep them.
+Known issue: An interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory, or if a lost run needs a larger zstd window. It then still ignores a new `--ranges`, and leaves new files late. Repeat it with the original `--memory` to keep them.
 
 First recorded in [manual.md](manual.md), and listed as open by the model tester "known", on 2b3457f.
 
@@ -23,6 +23,8 @@ No larger worker can join a `sort`, so `PlanStage::replan_local_job` adapts the 
 3. If no new plan is possible, the job fails with `plan_impossible`. A sealed job then keeps its ranges for a repeat with more memory.
 
 A range that does not fit could be kept by dividing the other ranges into smaller windows. That needs query rounds with fixed outer cuts, which the rebalancer lacks, and was not built. Default ranges of a large input fill a task's memory, so they usually take the second path. A cluster's jobs are unchanged.
+
+The model tester "memory3" matched 129 random series with an independent sort, and found three faults of this change (`job_admission.cc`), which are not attempted and have no test. One command with too little memory for a zstd window, after lost scratch, discards the written ranges (find 2). A resumed `sort` to S3 advises more ranges, and then ignores `--ranges` (find 3). A new file stays late although all ranges were discarded (find 4). The change stays, since 1.2 offered only `--restart`, which discards the runs too.
 
 ## Cost
 

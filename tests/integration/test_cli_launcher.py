@@ -121,8 +121,9 @@ def test_supervised_workers_ignore_sigint(cluster, job):
 
 def test_interrupted_sort_resumes_with_less_memory(cluster, job):
     larger_job = job.replace(options=("--memory", "64MiB"))
-    start_blocked_sort(cluster, larger_job, "--workers", 2)[0].terminate()
-    run_sort(cluster, job)
+    process = start_blocked_sort(cluster, larger_job, "--workers", 2)[0]
+    process.terminate()
+    assert run_sort(cluster, job)["job_id"] == json.loads(process.stdout_path.read_text())["job_id"]
     check_output(job)
 
 
