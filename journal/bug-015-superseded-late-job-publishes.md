@@ -94,6 +94,11 @@ within the commit. No repair was attempted.
   while the abort gets status 503 for 36 s. The job ends with `commit_unknown`; a repeat succeeds.
   `stop_publishers` has deleted `.unfinished`, which only the preparation of the output creates again.
 
+`tests/known_bugs/test_known_commit_takeover.py` has expected failures for find 2 with EIO
+(`test_paused_leader_does_not_publish_after_a_failed_cleanup`) and find 3
+(`test_cleanup_keeps_the_input_list_of_a_moved_empty_output`). The slow unlink of find 2 has no test.
+Nor has find 7, which must outlast the 30 s of retries.
+
 ## Cost
 
 A commit that waits over 2 s lists the input and the output again, compares changed files again, and

@@ -70,6 +70,12 @@ The model tester "commit4" found these in 266a518, 4da8309, cae0555 and 0969eed.
   excluded night is deleted. `wait` exits 1 with `input_unreadable`, and then the output appears. Without
   a logged decision nothing calls `stop_publishers`; only `cancel` aborts the upload.
 
+`tests/known_bugs/test_known_commit_takeover.py` has expected failures for find 1a
+(`test_paused_leader_does_not_publish_after_output_exists`), find 1d
+(`test_cancellation_after_output_exists_aborts_an_upload_without_marker`), find 5
+(`test_two_paused_leaders_do_not_publish_a_cancelled_job`) and find 8
+(`test_failure_after_a_restore_aborts_the_upload`). Finds 1b and 1c have no test.
+
 ## Cost
 
 On S3, a commit has six more requests than in 1.2, and its last one is no longer sent twice after

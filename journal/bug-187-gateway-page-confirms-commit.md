@@ -28,6 +28,8 @@ Its find 4 was a page with status 206, 202 or 204. The rule now covers every sta
 
 The model tester "commit4" (find 6) answered one `AbortMultipartUpload` of a superseded job with status 200 and `text/plain`, after its unfinished output was deleted. A manifest appeared after `cancel`. `S3Client` accepts any success without HTML for a DELETE, and `abort_uploads` does not list the uploads again. The abort is new since 1.2. No repair was attempted.
 
+The expected failure is `test_plain_text_reply_of_a_gateway_confirms_no_abort`.
+
 ## Cost
 
 No further request. On a store without request ids, an input object of type `text/html` counts as unavailable.

@@ -22,6 +22,8 @@ On a store, it also lists the staging directory. If a range is absent, the job f
 
 The model tester "commit4" (find 4) deleted only the checksum file, or the whole unfinished output of a job without ranges, before the delayed request arrived. `wait` exits 0 and `verify` 1; without the checksum file, `read` fails too. `has_listed_ranges` checks only the ranges. Release 1.2 has the first form too. No repair was attempted.
 
+The expected failure is `test_manifest_of_deleted_metadata_is_no_success`, in both forms. Of the output without ranges, it deletes only the input list.
+
 ## Cost
 
 One listing when a job finds its manifest instead of publishing it.

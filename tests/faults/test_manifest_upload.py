@@ -6,37 +6,18 @@ import urllib.parse
 import pytest
 
 from support.checker import check_output, is_published
-from support.commits import create_late_job, pause_leader_in_publication
+from support.commits import (CREATE_MANIFEST, create_late_job, pause_leader_in_publication,
+                             submit_with_delayed_manifest)
 from support.process import wait_until
 from support.records import create_job, make_records
 from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
-CREATE_MANIFEST = r"^(PUT|POST) \S*/_manifest\.json(?s:.*)\nif-none-match: "
-
 
 @pytest.fixture
 def proxy(cluster, minio_server):
     return insert_s3_proxy(cluster, minio_server)
-
-
-def submit_with_delayed_manifest(cluster, proxy, job):
-    """Returns the job's id, and the unanswered request, which fetch_reply delivers to the store."""
-    delayed_requests = []
-
-    def delay_request(request):
-        delayed_requests.append(request)
-        request.rfile.read()
-
-    proxy.add_rule(CREATE_MANIFEST, [delay_request])
-    cluster.reserve_standby_address()
-    leader = cluster.start_coordinator()
-    cluster.start(1)
-    job_id = cluster.submit_job(job)
-    wait_until(lambda: delayed_requests, "the coordinator sends the manifest")
-    leader.kill()
-    return job_id, delayed_requests[0]
 
 
 def test_delayed_request_writes_no_manifest_into_a_deleted_output(cluster, storage, proxy):

@@ -1,6 +1,9 @@
 """Late jobs, and leaders that pause in their commit."""
 
+from support.process import wait_until
 from support.records import Job, create_job, make_records
+
+CREATE_MANIFEST = r"^(PUT|POST) \S*/_manifest\.json(?s:.*)\nif-none-match: "
 
 
 def pause_leader_in_publication(cluster, job, point):
@@ -12,6 +15,24 @@ def pause_leader_in_publication(cluster, job, point):
     leader.wait_for_pause()
     worker.kill()
     return leader, job_id
+
+
+def submit_with_delayed_manifest(cluster, proxy, job):
+    """Returns the job's id, and the unanswered request, which fetch_reply delivers to the store."""
+    delayed_requests = []
+
+    def delay_request(request):
+        delayed_requests.append(request)
+        request.rfile.read()
+
+    proxy.add_rule(CREATE_MANIFEST, [delay_request])
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator()
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    wait_until(lambda: delayed_requests, "the coordinator sends the manifest")
+    leader.kill()
+    return job_id, delayed_requests[0]
 
 
 def sort_locally(cluster, job):
