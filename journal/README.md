@@ -136,7 +136,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [36](bug-036-continued-job-leaves-files-out.md) | A continued job leaves out a new or repaired file although it keeps no range | fixed |
 | [37](bug-037-command-attaches-to-weaker-job.md) | A command without `--max-bad-files` attaches to a job that has it | fixed |
 | [38](bug-038-repeat-erases-late-bad-file.md) | A repeat erases a late bad file from the status | fixed |
-| [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | fixed |
+| [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | partly fixed |
 | [40](bug-040-downgrade-deletes-checksums.md) | The documented downgrade to 1.0 deletes a file of a published S3 output | partly fixed |
 | [41](bug-041-moved-output-reports-old-url.md) | The command for a moved output reports the old URL | fixed |
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
@@ -169,7 +169,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [69](bug-069-state-readable-by-others.md) | Every local user can read sort keys in the state log | fixed |
 | [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | fixed |
 | [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | fixed |
-| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | partly fixed |
+| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | fixed |
 | [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | fixed |
 | [74](bug-074-forked-python-child-hangs.md) | A forked Python child never exits | fixed |
 | [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | fixed |
@@ -284,7 +284,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | partly fixed |
 | [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | fixed |
 | [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | fixed |
-| [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | fixed |
+| [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | partly fixed |
 | [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | partly fixed |
 | [189](bug-189-outage-marks-worker-as-failed.md) | A brief outage makes a healthy worker count as failed | fixed |
 | [190](bug-190-verification-waits-for-job.md) | A verification waits for a running job's whole phase | fixed |
@@ -296,5 +296,5 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [196](bug-196-header-recipe-refuses-prepared-night.md) | The header recipe leaves a prepared night refused | fixed |
 | [197](bug-197-sort-leaks-staged-ranges.md) | An interrupted `sort` leaves its ranges if another job publishes first | fixed |
 | [198](bug-198-new-plans-delay-blocked-reason.md) | Each new plan restarts the wait for a blocked_reason | fixed |
-| [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | fixed |
+| [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | partly fixed |
 | [200](bug-200-stalls-without-blocked-reason.md) | A job with stalled and paused workers has no `blocked_reason` | open |
