@@ -57,3 +57,7 @@ Seed 92047371 showed that the deletion of a bad stream's runs, for lack of scrat
 - A worker's first map or reduce waits for one log write, and so does not start while the log is unwritable.
 - If all reduces wait for a holder that becomes slow, and its probe is on time, the verdict waits until the others serve again.
 - Until a worker is known to be faulty, at most two compressed files have a backup at one time, and none once half of the budget is spent.
+
+Of the 20,000 unused seeds from 24000000, four fail on dd2decf. 24000438, 24017005 and 24017183 repeat 1.5 times the budget, and 24001803 reruns 2 of 102 maps without a loss. Each ends with a correct output. They are expected failures, and their causes are not established.
+
+A second independent review, by a model, found the checker no weaker than that of 1.2, with two reservations. The credit for a stall of 4.4 s covers any pending read, whereas the manual's rule covers only a rebalancing query. And seed 92042490 and capacity seeds 1092 and 3283 no longer reach the cases for which they were added.

@@ -37,3 +37,16 @@ The same method and machine, with a08a8b1. Both columns were measured anew. The 
 | One such job on MinIO | 0.16, 0.15, 0.15 | 0.18, 0.18, 0.18 | 1.20 | 55 |
 
 Again no single fix was timed. In the simulator, the read-back adds 20% to a job without faults, and 75% with a slow store.
+
+## After the abortable manifest and the recorded copies
+
+The same method and machine, but against 6491d93 instead of release 1.2. The new build is 2745e19.
+
+| Workload | 6491d93 | 2745e19 | Ratio of medians |
+|---|---|---|---|
+| `sort` of 4 GB that are on disk | 5.32, 4.01, 3.71 | 6.08, 3.34, 3.84 | Within the noise |
+| `sort` of 100,000 files | 5.87, 5.11, 5.63 | 5.54, 6.10, 6.06 | 1.08, within the noise |
+| Fourth nightly command on MinIO | 2.72, 2.88, 2.83 | 2.68, 2.82, 2.72 | Within the noise |
+| One such job on MinIO | 0.29, 0.29, 0.30 | 0.27, 0.29, 0.29 | Within the noise |
+
+The six further requests of each S3 commit (bug 39) do not show on loopback. The runs of the POSIX nights were stopped by their time limit, and gave no figures. With 10,000 files in an undated input, one fourth night on an overloaded machine took 17 s instead of 7 s, which was probably the recording of those files (bug 184).

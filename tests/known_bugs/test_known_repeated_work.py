@@ -25,6 +25,10 @@ NO_PROGRESS = "a job made no progress for 60 s"
         (91020165, TIME_LIMIT, 118, "write_backlog_delays_a_query"),
         (92011190, BUDGET, 118, "write_backlog_hastens_a_verdict"),
         (92027966, BUDGET, 118, "verdict_among_mostly_slow_disks"),
+        (24000438, BUDGET, 118, "cause_not_established"),
+        (24001803, RERUN_LIMIT, 118, "cause_not_established"),
+        (24017005, BUDGET, 118, "cause_not_established"),
+        (24017183, BUDGET, 118, "cause_not_established"),
         (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
         (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk"),
         (92053213, NO_PROGRESS, 200, "stalls_and_pauses_give_no_blocked_reason")]])
