@@ -298,3 +298,4 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [198](bug-198-new-plans-delay-blocked-reason.md) | Each new plan restarts the wait for a blocked_reason | fixed |
 | [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | partly fixed |
 | [200](bug-200-stalls-without-blocked-reason.md) | A job with stalled and paused workers has no `blocked_reason` | open |
+| [201](bug-201-state-format-not-raised.md) | Release 1.2 opens a state that it cannot interpret | fixed |

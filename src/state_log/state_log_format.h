@@ -14,7 +14,7 @@ namespace rangesort::state_log {
 // All versions have one schema, but a coordinator that ignored the fields of a later one would mix
 // versions of an input file and delete committed files, so it must stop. See proto/format2_log.h.
 inline constexpr uint32_t kMinStateLogFormatVersion = 1;
-inline constexpr uint32_t kStateLogFormatVersion = 3;
+inline constexpr uint32_t kStateLogFormatVersion = 4;
 
 std::string encode_log_segment(const proto::LogSegment& segment);
 

@@ -21,7 +21,7 @@ def copy_sample(name, tmp_path):
     return shutil.copytree(Path(__file__).parent / name, tmp_path / "sample")
 
 
-@pytest.fixture(params=["version-1", "version-2", "version-3"])
+@pytest.fixture(params=["version-1", "version-2", "version-3", "version-4"])
 def sample_directory(request, tmp_path):
     return copy_sample(request.param, tmp_path)
 
@@ -39,7 +39,7 @@ def test_output_and_manifest_are_readable(cluster, sample_directory):
 
 
 @pytest.mark.parametrize("name, keeps_plan", [
-    ("version-1", False), ("version-2", False), ("version-3", True)])
+    ("version-1", False), ("version-2", False), ("version-3", True), ("version-4", True)])
 def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, name, keeps_plan):
     sample_directory = copy_sample(name, tmp_path)
     mount_sample(cluster, sample_directory)
@@ -68,7 +68,7 @@ def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, na
     wait_until(lambda: not worker.list_run_files(), "the runs of every plan are deleted")
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 @pytest.mark.parametrize("loses_range", [False, True])
 def test_decided_commit_is_finished(cluster, tmp_path, version, loses_range):
     sample_directory = copy_sample(f"version-{version}-decided", tmp_path)
@@ -84,7 +84,7 @@ def test_decided_commit_is_finished(cluster, tmp_path, version, loses_range):
     assert bool(cluster.list_events(job_id, "range_revoked")) == needs_worker
 
 
-@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("version", [2, 3, 4])
 def test_failed_job_keeps_its_error_and_continues(cluster, tmp_path, version):
     sample_directory = copy_sample(f"version-{version}-failed", tmp_path)
     mount_sample(cluster, sample_directory)
@@ -99,9 +99,10 @@ def test_failed_job_keeps_its_error_and_continues(cluster, tmp_path, version):
     assert status["maps"]["attempts"] > failed["maps"]["attempts"] > 0
 
 
-def test_opened_state_gets_a_version_that_earlier_releases_refuse(cluster, tmp_path):
-    sample_directory = copy_sample("version-2", tmp_path)
+@pytest.mark.parametrize("name", ["version-2", "version-3"])
+def test_opened_state_gets_a_version_that_earlier_releases_refuse(cluster, tmp_path, name):
+    sample_directory = copy_sample(name, tmp_path)
     mount_sample(cluster, sample_directory)
     cluster.start(0)
     last_segment = max((sample_directory / "state").glob("*.segment"))
-    assert last_segment.read_bytes()[:8] == b"RSLG" + (3).to_bytes(4, "little")
+    assert last_segment.read_bytes()[:8] == b"RSLG" + (4).to_bytes(4, "little")
