@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`, or on tmpfs with huge pages), or is on a file system that reports no extents, such as ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines. Conversely, on XFS a complete sparse copy with 4 KiB of zeros is taken for such an upload; pass `--include`.
+Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`, or on tmpfs with huge pages), or is on a file system that reports no extents, such as ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines.
 
 Known from the journal (K4), and reproduced by a model on 2b3457f.
 
@@ -29,14 +29,24 @@ The model tester "writers" found three gaps:
 
 - With a header, a wholly unwritten file of one page was sorted. That is fixed, with `test_unwritten_upload_of_one_page_with_a_header_is_refused`.
 - A store through a mapping makes a whole large folio written, so a gap of up to 2 MiB has no unwritten extent. That stays open, without a test of its own: like the rest of one block, it has the bytes and extents of written zeros.
-- XFS allocates beyond the end of a growing file, so a writer that seeks over zeros leaves an unwritten extent in a complete file, which 1.2 sorted. Its extents equal those of a stalled upload in segments. The refusal stays, because it names the file and its override, whereas the old result was silently wrong. It has no test, since the tests have no XFS.
+- XFS allocates beyond the end of a growing file, so a writer that seeks over zeros leaves an unwritten extent in a complete file, which 1.2 sorted. Its extents equal those of a stalled upload in segments, but only `fallocate` sets the inode's flag `FS_XFLAG_PREALLOC`. On XFS the refusal now needs that flag. An overlay does not show that XFS is beneath it, so by reading, a sparse copy there still needs `--include`.
 
 The model tester "input3" (find 6) showed that on tmpfs with `huge=always` the unwritten rest of a 2 MiB page is not a hole. Like the rest of a block, it cannot be told from written zeros.
 
+### What has no fix
+
+| Unfinished upload (must be refused) | Complete file (must be sorted) | What a reader sees of both |
+|---|---|---|
+| `ftruncate` to twice the size of its first half | `cp --sparse` of that half and as many zeros | The half, and a hole |
+| `fallocate`, and a write that ends inside the last block | The same bytes, with the zeros written | Only written extents |
+| `fallocate` on NFS, FUSE or ZFS | The same bytes, with the zeros written | No extents at all |
+
+`test_upload_without_unwritten_extents_is_refused` has the first file, and the case `sparse` of `test_zero_records_of_an_open_complete_file_are_sorted` its counterpart. Both are open for writing.
+
 ## Cost
 
-One byte is compared for each 4 KiB of input, and more while they are zeros. A split's part of a file that has a page of zeros costs one `open`, the writeback of that file, and one `ioctl` for each 128 extents. A complete file whose writer preallocated it and skipped its zero blocks now needs `--include`.
+One byte is compared for each 4 KiB of input, and more while they are zeros. A split's part of a file that has a page of zeros costs one `open`, the writeback of that file, and one `ioctl` for each 128 extents (one more on XFS). A complete file whose writer preallocated it and skipped its zero blocks now needs `--include`.
 
 ## Tests
 
-In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. `test_only_the_reserved_zeros_of_a_file_on_tmpfs_are_refused` got exit status 0 before the rule for tmpfs. Only ext4 and tmpfs were tested. The original script passes. `test_upload_without_unwritten_extents_is_refused` is the expected failure.
+In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. `test_only_the_reserved_zeros_of_a_file_on_tmpfs_are_refused` got exit status 0 before the rule for tmpfs. `tests/integration/test_xfs_input.py` needs root for its loop device; its sparse copy was refused before the flag was read. Only ext4, XFS and tmpfs were tested. The original script and that of the sparse copies pass. `test_upload_without_unwritten_extents_is_refused` is the expected failure.

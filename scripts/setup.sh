@@ -13,7 +13,7 @@ build_packages=(
 )
 test_packages=(
   libgtest-dev libgmock-dev dpkg-dev faketime file git iproute2 openssl procps strace systemd
-  bindfs fuse3 openssh-sftp-server sshfs
+  bindfs e2fsprogs fuse3 openssh-sftp-server sshfs xfsprogs
   'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
   python3-pytest python3-pytest-xdist python3-selenium python3-setuptools python3-wheel

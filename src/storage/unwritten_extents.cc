@@ -30,14 +30,24 @@ Result<std::optional<uint64_t>> find_reserved_hole(int descriptor, const FileInf
   return offset;
 }
 
+// XFS also allocates beyond the end of a growing file, and a writer that seeks over zeros leaves
+// such an extent unwritten. Only fallocate(2) sets the flag of the inode.
+bool lacks_preallocation_flag(int descriptor) {
+  fsxattr attributes{};
+  return ::ioctl(descriptor, FS_IOC_FSGETXATTR, &attributes) == 0 &&
+         (attributes.fsx_xflags & FS_XFLAG_PREALLOC) == 0;
+}
+
 }  // namespace
 
 Result<std::optional<uint64_t>> find_unwritten_offset(const FileInfo& file) {
   constexpr uint32_t kExtentCount = 128;
   RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(file.url, O_RDONLY | O_NONBLOCK));
-  if (struct statfs file_system{};
-      ::fstatfs(descriptor.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
-    return find_reserved_hole(descriptor.get(), file);
+  if (struct statfs file_system{}; ::fstatfs(descriptor.get(), &file_system) == 0) {
+    if (file_system.f_type == TMPFS_MAGIC) return find_reserved_hole(descriptor.get(), file);
+    if (file_system.f_type == XFS_SUPER_MAGIC && lacks_preallocation_flag(descriptor.get())) {
+      return std::nullopt;
+    }
   }
   for (uint64_t offset = 0; offset < file.size_bytes;) {
     alignas(fiemap) std::array<char, sizeof(fiemap) + kExtentCount * sizeof(fiemap_extent)> bytes{};
