@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, a home that was absent throughout the earlier run, or another path to the same `--state`), or with a new host name or `--listen` while that directory is not empty; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it. Conversely, if coordinators share a home directory, a mount that only one host has refuses an input glob on the others; give each its own `RANGESORT_KNOWN_MOUNTS_FILE`.
+Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, a home that was absent throughout the earlier run, or another path to the same `--state`), or with a new host name or `--listen` while that directory is not empty, or is missing and the mount was never used; so is that beneath a file server's own unmounted disk, until a job has written its first range. Set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. Conversely, if coordinators share a home directory and a `--state` path, a mount of one host counts as absent on another where its mount point is empty, or missing after a use; give each its own `RANGESORT_KNOWN_MOUNTS_FILE`.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -39,7 +39,7 @@ The model tester "final" (find 5) deleted the file under a running coordinator, 
 
 A mount that covered another whole file system left a mount point with the same root. The table now counts the distinct devices that are stacked at a mount point, and fewer than were known is an absence. The count survives a reboot, unlike a device number, and a file system that was mounted twice counts once.
 
-One CI run found a staging directory beneath a mount that was detached between the check and the `mkdir`. Each `mkdir` is now relative to a descriptor of its parent that was opened before the check. Files are only created in existing directories, so the window remains only for a `--state` that is the mount point itself. The second check reports that write as unknown.
+One CI run found a staging directory beneath a mount that was detached between the check and the `mkdir`. Each `mkdir` is now relative to a descriptor of its parent that was opened before the check. Files are only created in existing directories, so the window remained only for a `--state` that is the mount point itself. A log write now checks the mount again between its temporary file and its link, and deletes a temporary file beneath the mount point. After a later unmount, the link finds no source.
 
 The model tester "core2" (finds 3 to 5) found more:
 
@@ -73,7 +73,18 @@ If the state survives elsewhere, as on S3, it could hold a second copy of the li
 
 The model tester "repairs3" found two needless refusals that remain (finds 2 and 3, on 67698eb), both regressions against 1.2. A mount that was present at an earlier start, and has since been removed or replaced by an empty one, refuses jobs until its line is deleted. And two clusters with one home directory and the same `--state` path on different volumes share one file, so the second waits; `RANGESORT_KNOWN_MOUNTS_FILE` separates them. In both, the coordinator sees what it would see of an absent mount.
 
-Its find 8, also a regression against 1.2, stays open: with a shared home directory, a mount that only the standby's host has refuses an input glob of the leader that could match it. Ignoring the lines of other owners was rejected, because after a change of host name or `--listen`, a glob would silently lack the files of an absent mount. `test_unused_mount_of_another_host_does_not_refuse_a_glob` is its expected failure.
+Its find 8 was a regression too: with a shared home directory, a mount that only the standby's host has refused an input glob of the leader that could match it. A listing now ignores a missing mount point that only other owners had at their start. Ignoring all lines of other owners was rejected, because after a change of host name or `--listen`, a glob would silently lack the files of an absent mount. A mount that any earlier listing has entered is saved as used, and still counts.
+
+No rule is right for both of these, so the state of the mount point picks the likelier one:
+
+| | History A | History B |
+|---|---|---|
+| Before | Another host had `/mnt/x` at its start. | This host had it under its former name, and has lost it. |
+| Observable | An unused line of another owner, and no mount at `/mnt/x` | The same |
+| Right result | Proceed | Wait |
+| Assumed if `/mnt/x` is | Missing, or has files | An empty directory |
+
+`test_unused_mount_of_another_owner_refuses_a_glob_only_on_its_host` has the two wrong assumptions as expected failures.
 
 ## Cost
 
@@ -93,4 +104,6 @@ In `tests/faults/test_undetected_mounts.py`, all but the ordinary case `reused` 
 
 In `tests/faults/test_saved_mounts.py`, `test_saved_mounts_apply_only_to_their_state[other-False]`, `test_line_stays_deleted_if_the_edit_ends_after_an_empty_read` and `test_truncated_file_with_an_old_modification_time_counts_as_an_edit` fail on 8033cd0. The scripts of finds 2 to 4 of "state2" and of find 3 of "core2" pass.
 
-The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.
+`test_missing_mount_of_another_host_refuses_a_glob_only_if_it_was_used[unused]` and `test_unmount_during_a_log_write_leaves_nothing_beneath_the_state[create.write]` fail on 46b7c4b. The script of find 8 of "repairs3" passes.
+
+The other expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.

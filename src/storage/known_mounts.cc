@@ -216,14 +216,17 @@ class KnownMounts {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     std::vector<std::string> paths;
     const std::string prefix = join_url(directory_path, "");
-    const auto add_paths = [&, &present_mounts = table_->mounts](const auto& entries) {
+    const auto add_paths = [&, &present_mounts = table_->mounts](const auto& entries,
+                                                                 const auto& is_selected) {
       for (auto entry = entries.upper_bound(prefix);
            entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
-        if (!present_mounts.contains(entry->first)) paths.push_back(entry->first);
+        if (is_selected(entry->second) && !present_mounts.contains(entry->first))
+          paths.push_back(entry->first);
       }
     };
-    add_paths(mounts_);
-    add_paths(saved_start_roots_);
+    add_paths(mounts_, [](const KnownMount&) { return true; });
+    // An unused mount of another owner is no entry of this host's directories.
+    add_paths(saved_start_roots_, [](const std::string& root) { return !root.empty(); });
     return paths;
   }
 

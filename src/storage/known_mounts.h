@@ -19,7 +19,7 @@ inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
 // while its mount point is an empty directory or does not exist. An empty owner is every process.
 // The mounts of the start are saved too, with the rule of another owner: a standby has used none,
 // and the mount of a symbolic link is not that of the resolved path. Their owner also waits for
-// one that is empty and shows another source directory.
+// one that is empty and shows another source directory, and only it lists one that is missing.
 // A missing file, or another file at that path, forgets nothing: a background thread
 // saves the mounts there again. Call it at most once.
 void persist_known_mounts(std::string file_path, std::string owner);

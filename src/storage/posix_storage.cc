@@ -12,6 +12,7 @@
 #include "base/file_writer.h"
 #include "base/page_cache.h"
 #include "base/random_id.h"
+#include "storage/known_mounts.h"
 #include "storage/posix_files.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -182,6 +183,8 @@ Status PosixStorage::create_if_absent(const std::string& url, std::string_view c
   // A staged file keeps its mode in the output, and until then its directory protects it.
   const mode_t mode = is_staging_directory(get_parent_url(url)) ? DEFFILEMODE : S_IRUSR | S_IWUSR;
   RS_RETURN_IF_ERROR(write_new_file(temporary_path, content, mode));
+  // The write may have gone beneath a mount point. After a later unmount, the link has no source.
+  RS_RETURN_IF_ERROR(check_mount(url));
   RS_RETURN_IF_ERROR(inject_fault("create.link", url));
   Status link_status = link_file(temporary_path, url);
   RS_RETURN_IF_ERROR(ignore_already_exists(link_status));

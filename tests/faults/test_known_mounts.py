@@ -81,6 +81,27 @@ def test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point(cl
     assert list(mount_point.iterdir()) == []
 
 
+@pytest.mark.parametrize("point", ["create.write", "create.link"])
+def test_unmount_during_a_log_write_leaves_nothing_beneath_the_state(cluster, storage, point):
+    host = cluster.enter_context(Namespace("mount"))
+    cluster.state_url = mount_point = storage.root / "mount"
+    host.mount_tmpfs(mount_point, 10_000_000)
+    gate = cluster.create_gate()
+    gate.open()
+    coordinator = cluster.start_coordinator(prefix=host.prefix, faults=gate.make_rule(point))
+    coordinator.wait_for_log("became leader")
+    fault_count = coordinator.count_faults(point, "block")
+    gate.close()
+    cluster.start_process("submit", *cluster.get_coordinator_option(),
+                          *create_job(storage, make_records(1000)).get_options())
+    wait_until(lambda: coordinator.count_faults(point, "block") > fault_count, "a write starts")
+    host.run_command("umount", "--lazy", mount_point)
+    gate.open()
+    coordinator.wait_for_log("no longer mounted")
+    # Each retry of the write ends at the first check, before it creates a file.
+    assert list(mount_point.iterdir()) == []
+
+
 @pytest.mark.parametrize("restarts", [False, True], ids=["same_process", "restarted"])
 def test_output_is_not_published_on_a_file_system_that_its_mount_has_covered(
         cluster, storage, restarts):

@@ -80,6 +80,32 @@ def test_restart_checks_an_input_mount_that_it_never_used(cluster, storage, host
     check_output(job)
 
 
+@pytest.mark.parametrize("is_used", [False, True], ids=["unused", "used"])
+def test_missing_mount_of_another_host_refuses_a_glob_only_if_it_was_used(
+        cluster, storage, is_used):
+    job = create_job(storage, make_records(1000))
+    (storage.root / "mnt/depot").mkdir(parents=True)
+    (storage.root / "input").rename(storage.root / "mnt/depot/night")
+    job = job.replace(inputs=("mnt/*/night",))
+    mount_point = storage.root / "mnt/scratch"
+    cluster.reserve_standby_address()
+    with Namespace("mount") as other_host:
+        other_host.mount_tmpfs(mount_point, 1_000_000)
+        other_coordinator = cluster.start_coordinator(prefix=other_host.prefix)
+        if is_used:
+            cluster.submit_job(job.replace(output="first"))
+        wait_until(lambda: any(f"{mount_point}\t" in path.read_text()
+                               for path in (cluster.directory / ".local").rglob("mounts-*")),
+                   "the mount is saved")
+        other_coordinator.kill()
+    mount_point.rmdir()
+    cluster.start_coordinator()
+    cluster.start(1)
+    assert is_refused(cluster, job) == is_used
+    if not is_used:
+        check_output(job, is_cleaned_up=False)
+
+
 def test_truncated_file_with_an_old_modification_time_counts_as_an_edit(cluster, storage, host):
     """A truncation sets the size before the modification time."""
     path = storage.root / "input/depot"

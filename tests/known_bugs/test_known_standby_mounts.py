@@ -1,5 +1,7 @@
 """An open bug of coordinators that share one file of known mounts."""
 
+import pytest
+
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
@@ -7,7 +9,10 @@ from support.process import wait_until
 
 
 @mark_known_bug(7)
-def test_unused_mount_of_another_host_does_not_refuse_a_glob(cluster, storage):
+@pytest.mark.parametrize("has_mount_point", [True, False], ids=["other_host", "renamed_host"])
+def test_unused_mount_of_another_owner_refuses_a_glob_only_on_its_host(
+        cluster, storage, has_mount_point):
+    """Either host may find the mount point empty or missing, so each case is also the other."""
     tree = InputTree(cluster)
     tree.write_files("mnt/depot/night/a.dat")
     mount_point = storage.root / "mnt/scratch"
@@ -19,7 +24,8 @@ def test_unused_mount_of_another_host_does_not_refuse_a_glob(cluster, storage):
                                for path in (cluster.directory / ".local").rglob("mounts-*")),
                    "the mount is saved")
         other_coordinator.kill()
-    mount_point.rmdir()
+    if not has_mount_point:
+        mount_point.rmdir()
     cluster.start_coordinator()
     cluster.start(1)
     job = tree.create_job(["mnt/*/night"], "result")
@@ -27,4 +33,4 @@ def test_unused_mount_of_another_host_does_not_refuse_a_glob(cluster, storage):
                                  "--connect-timeout", "3s", expected_status=None)
     assert result.returncode == 0 or f"{mount_point} is no longer mounted" in result.stderr
     with expect_bug():
-        assert result.returncode == 0
+        assert (result.returncode == 0) == has_mount_point
