@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If a missing file is overwritten by another file of its name, a late output of that night, the next night of a cumulative input, or a merge that reads only missing names passes for its repair, and the warning ends. So does the late output of a later night at the same output URL, for a late file that only a merge has found. Give each delivery its own name or a dated directory, or read each night alone to see its warnings.
+Known issue: If a missing file without a date in its path is overwritten by another file of its name, a late output of that night, the next night of a cumulative input, or a merge that reads only missing names passes for its repair, and the warning ends. If nights also reuse one output URL, so does a later night's late output that was merged on its own, lacked `--exclude-sorted`, or involves an output of release 1.2. Give each delivery its own name or a dated directory, or read each night alone to see its warnings.
 
 Found by the model tester "connectors" (find 1), on 2b3457f.
 
@@ -23,7 +23,15 @@ The remaining gaps are closed by recording facts instead of guessing from URLs:
 - A manifest records each late file's size, version and night in `late_file_details`. A source with that version is the file, whichever job sorted it. Any other version falls under the rule for omitted files, also in a merge.
 - A merge kept one entry for each URL, so the repair of one night ended the warning of another. It now keeps one for each night.
 
-The model tester "clients3" (find 4, on 6491d93) reused the output URL too: a merged night's omitted file was hidden by the late output of a later night at that URL. An inherited entry now has the `job_id` of the output that lacked the file, and a job that excluded another job at that URL is not its repair. Both forms of `test_later_night_at_the_url_of_a_merged_night_does_not_hide_its_missing_file` failed before. A late file that the merge found by itself has no known owner, and stays open, with an expected failure. Requiring its exact version was rejected, since every upload that was still growing would then warn permanently.
+The model tester "clients3" (find 4, on 6491d93) reused the output URL too: a merged night's omitted file was hidden by the late output of a later night at that URL. An inherited entry now has the `job_id` of the output that lacked the file, and a job that excluded another job at that URL is not its repair. Both forms of `test_later_night_at_the_url_of_a_merged_night_does_not_hide_its_missing_file` failed before.
+
+Three more cases of a reused output URL are closed in the same way:
+
+- A late file that the merge found by itself has no known owner. The merge now records `earlier_job_ids`, and a job that excluded a night at one of their URLs, but none of those jobs, is not the repair. Requiring the exact version was rejected, since every upload that was still growing would then warn permanently.
+- A second merge attributed such a file to its own nights. It now attributes it to the first merge, and drops the entry that it finds again.
+- The omitted file of a merged `NIGHT-late-1` was hidden by the next `NIGHT-late-1`, which had excluded only `NIGHT`. Any excluded output of that night now shows which night it was.
+
+A job without `exclusions` of that night records no job id to compare: one of release 1.2, a merge of late outputs, or a late job without `--exclude-sorted`. Its name still counts, since the ordinary repair would otherwise warn permanently.
 
 ## What has no fix
 
@@ -31,10 +39,10 @@ Night 1 sorts `inbox/a.dat` and omits `inbox/b.dat`. Then `b.dat` is overwritten
 
 ## Cost
 
-A repair without a date in its URL stays reported unless its job is the night's late output, or excluded the night and found its sources. The optional members `exclusions` and `late_file_details`; no format version changes. No further reads.
+A repair without a date in its URL stays reported unless its job is the night's late output, or excluded the night and found its sources. So does an undated late file that has grown after two generations of merges listed it. The optional members `exclusions`, `earlier_job_ids` and `late_file_details`; no format version changes. No further reads.
 
 ## Tests
 
 `test_another_file_of_the_same_name_does_not_hide_a_warning[later file]` in `tests/integration/test_merge_warnings.py`; 1.2 gave no warning. `test_reused_url_of_the_next_night_does_not_hide_an_omitted_file` failed in all four forms before the first gaps were closed.
 
-In `tests/integration/test_reused_names.py`, these lacked their warning before the last change: `test_next_night_in_an_emptied_directory_does_not_hide_an_omitted_file` (three forms), `test_repair_of_one_night_does_not_hide_the_omitted_file_of_another` and `test_merge_holds_a_late_file_only_in_its_version`. The case without a fix has an expected failure in `tests/known_bugs/test_known_missing_files.py`.
+In `tests/integration/test_reused_names.py`, these lacked their warning before the last change: `test_next_night_in_an_emptied_directory_does_not_hide_an_omitted_file` (three forms), `test_repair_of_one_night_does_not_hide_the_omitted_file_of_another` and `test_merge_holds_a_late_file_only_in_its_version`. `test_later_night_at_the_same_urls_does_not_hide_a_late_file_that_a_merge_found`, `test_later_night_does_not_hide_a_late_file_that_its_merge_inherited` and `test_omitted_file_of_a_merged_late_output_is_held_only_for_its_night` lacked theirs before `earlier_job_ids`. The case without a fix has an expected failure in `tests/known_bugs/test_known_missing_files.py`.

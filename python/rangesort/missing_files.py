@@ -49,29 +49,37 @@ class _Holder:
                                                             or manifest.omitted_files):
             return manifest
         is_later = self._is_later_job(output, manifest)
-        # Without an output_url, a late file may belong to any earlier output.
         late_files = tuple(
             file for file in list_late_files(manifest)
             if (file.url, file.size_bytes, file.version) not in self._held_files
-            and not self._holds_file(file.url, output, [output.output_url, *(
-                [file.output_url] if file.output_url else output.earlier_urls)], is_later,
-                self._has_excluded_replacement(file.output_url, file.job_id)))
+            and not self._holds_file(file.url, output, file.output_url, file.job_id, is_later,
+                                     is_late=True))
         late_urls = {file.url for file in late_files}
         omissions = [(url, owner) for url, owner
                      in zip(manifest.omitted_files, manifest.omitting_outputs)
-                     if not self._holds_file(url, output, [output.output_url, owner[0]], is_later,
-                                             self._has_excluded_replacement(*owner))]
+                     if not self._holds_file(url, output, *owner, is_later, is_late=False)]
         return dataclasses.replace(
             manifest, late_files=tuple(url for url in manifest.late_files if url in late_urls),
             late_file_details=late_files, omitted_files=tuple(url for url, _ in omissions),
             omitting_outputs=tuple(owner for _, owner in omissions))
 
+    def _list_excluded_jobs(self, output_url: str) -> set[str]:
+        """Returns the jobs whose outputs this job has excluded, of the night of `output_url`."""
+        return {exclusion.job_id for exclusion in self._sources.exclusions
+                if exclusion.job_id and get_first_output_url(output_url) in map(
+                    get_first_output_url, _list_excluded_urls(self._sources, exclusion))}
+
     def _has_excluded_replacement(self, output_url: str, job_id: str) -> bool:
-        """Whether this job found another job's output at `output_url` than that of `job_id`."""
-        exclusions = self._sources.exclusions
-        return (bool(job_id) and all(exclusion.job_id != job_id for exclusion in exclusions)
-                and any(output_url in _list_excluded_urls(self._sources, exclusion)
-                        for exclusion in exclusions if exclusion.job_id))
+        """Whether this job excluded the night of `output_url`, but not the output of `job_id`."""
+        return (bool(job_id)
+                and all(exclusion.job_id != job_id for exclusion in self._sources.exclusions)
+                and bool(self._list_excluded_jobs(output_url)))
+
+    def _has_excluded_unmerged_night(self, output_url: str, merge: OutputSources) -> bool:
+        """Whether this job excluded the night of `output_url`, but none of its outputs that the
+        job of `merge` read."""
+        job_ids = self._list_excluded_jobs(output_url)
+        return bool(job_ids and merge.earlier_job_ids and job_ids.isdisjoint(merge.earlier_job_ids))
 
     def _is_later_job(self, output: OutputSources, manifest: Manifest) -> bool:
         """Clocks may step, so they decide only for jobs that have no record of each other."""
@@ -83,9 +91,10 @@ class _Holder:
         return (not self._has_excluded_replacement(output.output_url, manifest.job_id)
                 and self._manifest.submit_time >= manifest.submit_time)
 
-    def _holds_file(self, url: str, output: OutputSources, owner_urls: Sequence[str],
-                    is_later: bool, is_owner_replaced: bool) -> bool:
-        """`owner_urls` are the outputs that may have been meant to hold `url`."""
+    def _holds_file(self, url: str, output: OutputSources, owner_url: str, owner_job_id: str,
+                    is_later: bool, is_late: bool) -> bool:
+        """The owner is the earlier output that lacked `url`. Without one, a late file may belong
+        to any earlier output."""
         if is_later and url in self._output_urls:  # A merge lists an unfinished output as late.
             return True
         if self._held_urls.isdisjoint(_list_file_urls(url)):
@@ -95,14 +104,20 @@ class _Holder:
         if not is_later and (not output.earlier_urls
                              or any(file.url == url for file in output.files)):
             return False
-        if is_owner_replaced:
-            return is_later and any(_has_owner_date(url, owner) for owner in owner_urls)
+        owner_urls = [output.output_url, owner_url]
+        earlier_urls = output.earlier_urls if is_late and not owner_url else ()
+        if is_later and any(_has_owner_date(url, owner) for owner in [*owner_urls, *earlier_urls]):
+            return True
+        if self._has_excluded_replacement(owner_url, owner_job_id):
+            return False
+        owner_urls += [earlier_url for earlier_url in earlier_urls
+                       if not self._has_excluded_unmerged_night(earlier_url, output)]
         # An older output has an earlier file of that name, unless its job followed the owner's.
         if not is_later:
             return not self._predecessor_urls.isdisjoint(owner_urls)
         # --exclude-sorted OUTPUT also covers OUTPUT-late-N.
         return any(not self._predecessor_urls.isdisjoint([owner, get_first_output_url(owner)])
-                   or _has_owner_date(url, owner) for owner in owner_urls)
+                   for owner in owner_urls)
 
 
 def _has_owner_date(url: str, owner_url: str) -> bool:

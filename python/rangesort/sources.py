@@ -38,6 +38,7 @@ class OutputSources:
         # Earlier outputs whose sources cannot be found. Their range files stand in for them.
         self.unknown_urls: list[str] = []
         self.earlier_urls: set[str] = set()  # The outputs in its own input.
+        self.earlier_job_ids: set[str] = set()  # Their jobs. Empty up to release 1.2.
         self.exclusions: list[Exclusion] = []
         self._add_output(directory, manifest, generation=0)
         self.files = [file for group in self.groups for file in group]
@@ -58,6 +59,7 @@ class OutputSources:
                     if generation == 0:
                         self.earlier_urls = {decode_url(entry["output"])
                                              for entry in document["files"] if "output" in entry}
+                        self.earlier_job_ids = set(document.get("earlier_job_ids", ()))
                         self.exclusions = _parse_exclusions(document, manifest)
                     self._add_group([*(file for file, entry in zip(files, document["files"])
                                        if "output" not in entry),

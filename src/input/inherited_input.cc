@@ -35,6 +35,7 @@ void inherit_origins(std::span<const ListedOutput> outputs,
                      proto::Provenance& provenance) {
   absl::flat_hash_map<std::string_view, proto::Origin*> origins;
   for (size_t index = 0; index < outputs.size(); ++index) {
+    provenance.add_earlier_job_ids(outputs[index].manifest.job_id);
     if (!outputs[index].is_whole) continue;
     for (const proto::Origin& origin : sources[index].origins) {
       proto::Origin*& added = origins[origin.url()];

@@ -13,8 +13,8 @@
 
 namespace rangesort::input {
 
-// Adds the origins of the whole ones of `outputs` to `provenance`. `sources` has one element for
-// each output.
+// Adds the job ids of `outputs`, and the origins of the whole ones, to `provenance`. `sources` has
+// one element for each output.
 void inherit_origins(std::span<const ListedOutput> outputs,
                      std::span<const output::OutputSources> sources, proto::Provenance& provenance);
 

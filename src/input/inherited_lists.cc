@@ -15,17 +15,22 @@ namespace {
 
 constexpr std::string_view kInheritedWarningPrefix = "earlier output=";
 
-proto::FileLists convert_to_lists(const output::OutputSources& sources,
-                                  const output::Manifest& manifest) {
-  const std::string& output_url = sources.output_url;
+proto::FileLists convert_to_lists(const std::string& output_url, const output::Manifest& manifest) {
   proto::FileLists lists;
   lists.mutable_late_files()->Add(manifest.late_files.begin(), manifest.late_files.end());
-  for (const output::LateFile& late : output::list_late_files(manifest)) {
+  const std::vector<output::LateFile> late_files = output::list_late_files(manifest);
+  output::FileVersions owned_files;
+  for (const output::LateFile& late : late_files) {
+    if (!late.output_url.empty()) owned_files.emplace(late.url, late.size_bytes, late.version);
+  }
+  for (const output::LateFile& late : late_files) {
+    // Each merge finds a file again that is still in the input of its night.
+    const bool is_own = late.output_url.empty();
+    if (is_own && owned_files.contains({late.url, late.size_bytes, late.version})) continue;
     proto::LateFile& file = *lists.add_late_file_details();
     file.set_url(late.url);
     file.set_size_bytes(late.size_bytes);
     file.set_version(late.version);
-    const bool is_own = late.output_url.empty() && sources.earlier_urls.empty();
     file.set_output_url(is_own ? output_url : late.output_url);
     file.set_job_id(is_own ? manifest.job_id : late.job_id);
   }
@@ -157,7 +162,7 @@ Result<proto::FileLists> inherit_file_lists(const proto::JobRequest& request,
   size_t warning_count = 0;
   for (size_t index = 0; index < manifests.size(); ++index) {
     const std::string& url = selection.outputs[index].url;
-    proto::add_file_lists(convert_to_lists(sources[index], manifests[index]), lists);
+    proto::add_file_lists(convert_to_lists(sources[index].output_url, manifests[index]), lists);
     for (std::string& warning : output::get_manifest_warnings(url, manifests[index])) {
       if (++warning_count <= RefusalList::kMaxShownCount) notices.push_back(std::move(warning));
     }

@@ -122,6 +122,9 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
             {"shares_input", exclusion.shares_input()},
             {"has_intact_sources", exclusion.has_intact_sources()}};
   });
+  if (!provenance.earlier_job_ids().empty()) {
+    add_strings("earlier_job_ids", provenance.earlier_job_ids(), writer);
+  }
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
       "skipped_files", provenance.skipped_files_size(), [&](size_t index) -> OutputJson {
@@ -288,13 +291,14 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
       origin.add_exclude_patterns(pattern.get_bytes());
     }
   };
-  const std::array<StreamedArray, 11> arrays = {
+  const std::array<StreamedArray, 12> arrays = {
       {{"files", kMaxElementCount, add_file},
        {"inherited_sources", kMaxElementCount, add_source},
        {"origins", kMaxElementCount, add_origin},
        {"exclusions", kMaxElementCount, add_exclusion},
        {"skipped_files", kMaxElementCount, add_skipped_file},
        {"skipped_copies", kMaxElementCount, add_skipped_copy},
+       stream_strings("earlier_job_ids", *provenance.mutable_earlier_job_ids()),
        stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),
        stream_strings("include", *list.options.mutable_include_patterns()),
        stream_strings("exclude", *list.options.mutable_exclude_patterns()),

@@ -88,15 +88,36 @@ OwnedUrlSet list_predecessors(const OutputSources& other) {
   return urls;
 }
 
-// Whether the job of `other` found another job's output at `output_url` than that of `job_id`.
+// Whether `exclusion` of `other` has a job id, and names an output of the night of `output_url`.
+bool is_night_exclusion(const OutputSources& other, const proto::Exclusion& exclusion,
+                        const std::string& output_url) {
+  return !exclusion.job_id().empty() &&
+         std::ranges::count(list_excluded_urls(other, exclusion), get_first_output_url(output_url),
+                            get_first_output_url) > 0;
+}
+
+// Whether the job of `other` has excluded the night of `output_url`, but not the output of
+// `job_id`.
 bool has_excluded_replacement(const OutputSources& other, const std::string& output_url,
                               const std::string& job_id) {
   return !job_id.empty() &&
          std::ranges::count(other.exclusions, job_id, &proto::Exclusion::job_id) == 0 &&
          std::ranges::any_of(other.exclusions, [&](const auto& exclusion) {
-           return !exclusion.job_id().empty() &&
-                  std::ranges::count(list_excluded_urls(other, exclusion), output_url) > 0;
+           return is_night_exclusion(other, exclusion, output_url);
          });
+}
+
+// Whether the job of `other` has excluded the night of `output_url`, but none of its outputs that
+// the job of `merge` read.
+bool has_excluded_unmerged_night(const OutputSources& other, const std::string& output_url,
+                                 const OutputSources& merge) {
+  bool has_exclusion = false;
+  for (const proto::Exclusion& exclusion : other.exclusions) {
+    if (!is_night_exclusion(other, exclusion, output_url)) continue;
+    if (merge.earlier_job_ids.contains(exclusion.job_id())) return false;
+    has_exclusion = true;
+  }
+  return has_exclusion && !merge.earlier_job_ids.empty();
 }
 
 // Whether the job of `other` has followed that of `output`. Clocks may step, so they decide only
@@ -187,17 +208,20 @@ void remove_held_files(std::span<const OutputSources> sources, const FileVersion
                           std::ranges::count(output.files, url, &proto::SourceFile::url) > 0)) {
           return false;
         }
-        const std::vector<std::string> owner_urls = list_owners(output, file);
-        if (has_excluded_replacement(other, file.output_url, file.job_id)) {
-          return is_later && has_owner_date(url, owner_urls);
-        }
+        std::vector<std::string> owner_urls = list_owners(output, file);
+        if (is_later && has_owner_date(url, owner_urls)) return true;
+        if (has_excluded_replacement(other, file.output_url, file.job_id)) return false;
+        std::erase_if(owner_urls, [&](const std::string& owner_url) {
+          return owner_url != output.output_url && owner_url != file.output_url &&
+                 has_excluded_unmerged_night(other, owner_url, output);
+        });
         // An older output has an earlier file of that name, unless its job followed the owner's.
         if (!is_later) {
           return std::ranges::any_of(owner_urls, [&](const std::string& owner_url) {
             return predecessor_urls.contains(owner_url);
           });
         }
-        return std::ranges::any_of(owner_urls, is_predecessor) || has_owner_date(url, owner_urls);
+        return std::ranges::any_of(owner_urls, is_predecessor);
       };
       remove_files(held_files, is_held, manifest);
     }

@@ -84,6 +84,10 @@ class SourceReader {
         sources_.earlier_urls.insert(file.sorted_output_url());
       }
     }
+    if (generation == 0) {
+      const auto& job_ids = list.provenance->earlier_job_ids();
+      sources_.earlier_job_ids.insert(job_ids.begin(), job_ids.end());
+    }
     for (proto::SourceFile& source : *list.provenance->mutable_inherited_sources()) {
       RS_RETURN_IF_ERROR(add_source(std::move(source)));
     }

@@ -26,6 +26,7 @@ struct OutputSources {
   std::vector<proto::Origin> origins;  // Of the output and of the earlier outputs in its input.
   std::vector<proto::SkippedCopy> skipped_copies;  // Likewise.
   std::set<std::string> earlier_urls;              // The outputs in its own input.
+  std::set<std::string> earlier_job_ids;           // Their jobs. Empty up to release 1.2.
   std::vector<proto::Exclusion> exclusions;        // Its --exclude-sorted.
   std::vector<std::string> lasting_patterns;       // Its --exclude, without the transient patterns.
   Relocation relocation;  // For the URLs of outputs in `exclusions` and `skipped_copies`.

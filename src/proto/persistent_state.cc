@@ -297,6 +297,7 @@ void release_job(JobRecord& job) {
   provenance.clear_dropped_sources();
   provenance.clear_copies();
   provenance.clear_exclusions();
+  provenance.clear_earlier_job_ids();
   job.clear_late_file_details();
   job.clear_splits();
   job.clear_mapped_splits();

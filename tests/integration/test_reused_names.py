@@ -32,10 +32,10 @@ def read_warnings(tree, *outputs):
     return "\n".join(list_warnings(tree.cluster, *map(tree.get_url, outputs)))
 
 
-def sort_night_with_bad_file(tree, output):
+def sort_night_with_bad_file(tree, output, *excluded_outputs):
     tree.write_files(f"inbox/{output}.dat")
     tree.storage.write_file("inbox/b.dat", b"bad")
-    run_job(tree, ["inbox"], output)
+    run_job(tree, ["inbox"], output, *excluded_outputs)
 
 
 def sort_night_with_late_file(tree):
@@ -277,6 +277,63 @@ def test_later_night_at_the_url_of_a_merged_night_does_not_hide_its_missing_file
     sort_next_night_at_same_urls(tree)
     assert member in read_warnings(tree, "archive", "night", "night-late-1")
     assert run_job(tree, ["archive", "night", "night-late-1"], "next-archive")[member]
+
+
+def merge_night_with_late_file(tree):
+    tree.write_files("inbox/a.dat")
+    run_job(tree, ["inbox"], "night")
+    tree.write_files("inbox/b.dat")
+    assert run_job(tree, ["night"], "archive")["late_files"] == [tree.get_url("inbox/b.dat")]
+
+
+def test_later_night_at_the_same_urls_does_not_hide_a_late_file_that_a_merge_found(tree):
+    merge_night_with_late_file(tree)
+    sort_next_night_at_same_urls(tree)
+    tree.storage.delete_directory("inbox")
+    assert "late_files" in read_warnings(tree, "archive", "night", "night-late-1")
+    assert run_job(tree, ["archive", "night", "night-late-1"], "complete")["late_files"]
+
+
+def test_later_night_does_not_hide_a_late_file_that_its_merge_inherited(tree):
+    merge_night_with_late_file(tree)
+    for path in ("night", "inbox"):
+        tree.storage.delete_directory(path)
+    tree.write_files("inbox/a.dat")
+    run_job(tree, ["inbox"], "night")
+    run_job(tree, ["archive", "night"], "next-archive")
+    tree.write_files("inbox/b.dat")
+    run_job(tree, ["inbox"], "night-late-1", "night")
+    assert "late_files" in read_warnings(tree, "next-archive", "night-late-1")
+
+
+def test_late_output_holds_another_version_of_a_late_file_that_a_merge_found(tree):
+    merge_night_with_late_file(tree)
+    tree.write_files("inbox/b.dat", record_count=60)
+    run_job(tree, ["inbox"], "night-late-1", "night")
+    assert read_warnings(tree, "archive", "night-late-1") == ""
+    assert run_job(tree, ["archive", "night-late-1"], "complete")["late_files"] == []
+
+
+def test_repeated_merges_do_not_accumulate_entries_for_one_late_file(tree):
+    merge_night_with_late_file(tree)
+    counts = [len(run_job(tree, [f"archive{'x' * index}"], f"archive{'x' * (index + 1)}")
+                  ["late_file_details"]) for index in range(3)]
+    assert counts[0] == counts[-1]
+
+
+@pytest.mark.parametrize("is_next_night", [False, True], ids=["repair", "next night"])
+def test_omitted_file_of_a_merged_late_output_is_held_only_for_its_night(tree, is_next_night):
+    tree.write_files("inbox/a.dat")
+    run_job(tree, ["inbox"], "night")
+    sort_night_with_bad_file(tree, "night-late-1", "night")
+    assert run_job(tree, ["night*"], "archive")["omitted_files"]
+    if is_next_night:
+        sort_next_night_at_same_urls(tree)
+    else:
+        tree.write_files("inbox/b.dat")
+        run_job(tree, ["inbox"], "night-late-2", "night")
+    outputs = ["night", "night-late-1"] if is_next_night else ["night-late-2"]
+    assert ("omitted_files" in read_warnings(tree, "archive", *outputs)) == is_next_night
 
 
 def test_file_name_forges_no_line_in_a_warning(tree):

@@ -44,26 +44,6 @@ def test_next_file_of_a_name_in_a_cumulative_input_does_not_hide_a_warning(clust
         assert any("omitted_files" in line for line in warnings)
 
 
-@mark_known_bug(141)
-def test_later_night_at_the_same_urls_does_not_hide_a_late_file_that_a_merge_found(cluster):
-    cluster.start(1)
-    tree = InputTree(cluster)
-    tree.write_files("inbox/a.dat")
-    tree.sort(["inbox"], "night", ["inbox/a.dat"])
-    tree.write_files("inbox/b.dat")
-    merge_outputs(tree, ["night"], "archive")
-    for path in ("night", "inbox"):
-        tree.storage.delete_directory(path)
-    tree.write_files("inbox/a.dat")
-    tree.sort(["inbox"], "night", ["inbox/a.dat"])
-    tree.write_files("inbox/b.dat")
-    tree.sort(["inbox"], "night-late-1", ["inbox/b.dat"],
-              ("--exclude-sorted", tree.get_url("night")))
-    warnings = list_warnings(cluster, *map(tree.get_url, ("archive", "night", "night-late-1")))
-    with expect_bug():
-        assert any("late_files" in line for line in warnings)
-
-
 @mark_known_bug(59)
 def test_clock_step_does_not_hide_a_dated_file_of_an_unrelated_job(cluster, storage):
     """Jobs in the other order, with a right clock, leave the same documents."""
@@ -79,5 +59,26 @@ def test_clock_step_does_not_hide_a_dated_file_of_an_unrelated_job(cluster, stor
     tree.sort(["scans/2027-03-01"], "sorted/2027-03-01", ["scans/2027-03-01/a.dat"],
               ("--max-bad-files", 1))
     warnings = list_warnings(cluster, tree.get_url("earlier"), tree.get_url("sorted/2027-03-01"))
+    with expect_bug():
+        assert any("omitted_files" in line for line in warnings)
+
+
+@mark_known_bug(141)
+def test_merged_late_output_of_a_later_night_at_the_same_urls_does_not_hide_a_warning(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("inbox/a.dat")
+    tree.storage.write_file("inbox/b.dat", b"bad")
+    tree.sort(["inbox"], "night", ["inbox/a.dat"], ("--max-bad-files", 1))
+    merge_outputs(tree, ["night"], "archive")
+    for path in ("night", "inbox"):
+        tree.storage.delete_directory(path)
+    tree.write_files("inbox/a.dat")
+    tree.sort(["inbox"], "night", ["inbox/a.dat"])
+    tree.write_files("inbox/b.dat")
+    tree.sort(["inbox"], "night-late-1", ["inbox/b.dat"],
+              ("--exclude-sorted", tree.get_url("night")))
+    merge_outputs(tree, ["night-late-1"], "rest")
+    warnings = list_warnings(cluster, tree.get_url("archive"), tree.get_url("rest"))
     with expect_bug():
         assert any("omitted_files" in line for line in warnings)
