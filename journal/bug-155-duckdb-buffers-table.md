@@ -1,8 +1,6 @@
 # Bug 155: a slow DuckDB query holds the whole table in memory
 
-State: open
-
-Known issue: A DuckDB query that consumes `open_table` more slowly than it is read buffers the whole table, despite `memory_limit`. Query one shard at a time, with `open_table(shard=(index, count))`.
+State: fixed
 
 Found by the model tester "connectors" (find 14), on 2b3457f.
 
@@ -12,16 +10,25 @@ A table of 1 GB took 1.3 GB with `memory_limit='200MB'`, in DuckDB 1.5.1 with py
 
 ## Cause
 
-DuckDB passes an object with `__arrow_c_stream__` to a scanner of `pyarrow.dataset`, which reads ahead without a bound. While a query stalled after ten rows, a generator without rangesort produced all of its 3,000 batches. It produced 36 if `pyarrow.dataset` could not be imported, or if DuckDB got the stream's capsule itself.
+DuckDB 1.5 passes an object with `__arrow_c_stream__` to a scanner of `pyarrow.dataset`, which reads ahead without a bound. While a query stalled after ten rows, a generator without rangesort produced all of its 3,000 batches.
 
 ## Fix
 
-None found in this package.
+DuckDB asks a `pyarrow.dataset.Dataset` for its own scanner. The table now reports such a class as its `__class__`. Its scanner applies the query's columns and filter to one batch at a time, and reads only on request. Other consumers still get the stream.
 
-- A capsule can be scanned only once, whereas `open_table` promises a table for any number of scans.
-- Hiding `pyarrow.dataset` would break other users of it in the process.
-- Waiting until earlier batches are freed would block a consumer that keeps all of them, such as Polars.
+Rejected:
+
+- A real subclass. It has no C++ object, which Arrow's functions would dereference; with `__class__`, they raise an exception.
+- A capsule, which can be scanned only once.
+- Hiding `pyarrow.dataset`, which would break its other users in the process.
+- Waiting until earlier batches are freed, which would block a consumer that keeps all of them, such as Polars.
+
+## Cost
+
+`open_table` imports `pyarrow.dataset`. Earlier releases of DuckDB now push their filters down too. A DuckDB that no longer asks for the scanner would get the stream, and might buffer it again.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_duckdb.py`: `test_stalled_duckdb_query_does_not_buffer_the_whole_table`. It is marked `large`, and is skipped unless `RANGESORT_TEST_ARROW_PREFIX` names an environment with DuckDB, such as that of `tests/recipes/run.sh`.
+In `tests/recipes/test_duckdb.py`, `test_stalled_duckdb_query_does_not_buffer_the_whole_table` and `test_scanner_of_a_table_reads_only_the_batches_that_are_requested` read the whole table before the fix. Only the second runs without DuckDB, and so by default. `test_duckdb_filters_a_table_like_its_own_copy` has the ordinary cases.
+
+With DuckDB 1.1.3, 1.2.2, 1.4.4 and 1.5.1, and pyarrow 14, 17 and 25, 33 further queries were compared with DuckDB's own copy of the table. One fails in 1.5.1 as before, with an `OverflowError` for an `IN` list with a value above 2^63. The first two releases can now scan the table twice in one query. The tester's script was not run again.

@@ -7,7 +7,7 @@ import re
 import threading
 import time
 import weakref
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Generator, Iterable
 
 import numpy as np
 import pyarrow
@@ -28,20 +28,6 @@ Batches = Generator[pyarrow.RecordBatch, None, None]
 
 _generators: weakref.WeakSet[Batches] = weakref.WeakSet()
 _is_exiting = threading.Event()
-
-
-class Table:
-    """A table in Arrow's PyCapsule interface. Each scan reads the records again."""
-
-    def __init__(self, read_batches: Callable[[], pyarrow.RecordBatchReader]) -> None:
-        self._read_batches = read_batches
-        self.schema = read_batches().schema
-
-    def __arrow_c_schema__(self) -> object:
-        return self.schema.__arrow_c_schema__()
-
-    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        return self._read_batches().__arrow_c_stream__(requested_schema)
 
 
 @atexit.register
@@ -70,15 +56,21 @@ def make_batch_reader(fields: list[KeyField],
     """Each of `groups` becomes one batch."""
     schema = pyarrow.schema(pyarrow.field(field.name, _get_type(field), nullable=False)
                             for field in fields)
+    return export_batches(schema, (
+        pyarrow.RecordBatch.from_arrays(list(map(_make_array, fields, _copy_fields(fields, group))),
+                                        schema=schema) for group in groups))
 
-    def convert_groups() -> Batches:
-        for group in groups:
+
+def export_batches(schema: pyarrow.Schema,
+                   batches: Iterable[pyarrow.RecordBatch]) -> pyarrow.RecordBatchReader:
+    """Returns a reader of `batches` that other threads may use until the interpreter exits."""
+    def generate_batches() -> Batches:
+        for batch in batches:
             if _is_exiting.is_set():
                 raise RuntimeError("the interpreter is exiting")
-            yield pyarrow.RecordBatch.from_arrays(
-                list(map(_make_array, fields, _copy_fields(fields, group))), schema=schema)
+            yield batch
 
-    generator = convert_groups()
+    generator = generate_batches()
     _generators.add(generator)
     return pyarrow.RecordBatchReader.from_batches(schema, generator)
 

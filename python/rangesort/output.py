@@ -19,11 +19,12 @@ from rangesort.output_urls import check_late_outputs, split_pinned_url
 from rangesort.range_reader import Records, split_records
 from rangesort.selection import Selection, count_records, locate_selection
 from rangesort.sources import OutputSources, check_disjoint_sources
+from rangesort.storage import share_s3_client
 
 if TYPE_CHECKING:
     import pyarrow
 
-    from rangesort.arrow import Table
+    from rangesort.table import Table
 
 MAX_ARRAY_BYTES = 8 * 2**20
 # Merged outputs share MAX_ARRAY_BYTES in proportion to their sizes, but each reads this much.
@@ -45,16 +46,17 @@ class SortedOutput:
         if duplicate_files not in ("refuse", "keep"):
             raise ValueError(f'duplicate_files={duplicate_files!r} is not "refuse" or "keep"')
         self.url = split_pinned_url(os.fspath(url))[0]
-        self._outputs = [_open_output(os.fspath(item)) for item in (url, *more_urls)]
-        self.manifests = tuple(output.manifest for output in self._outputs)
-        self._layout = self._outputs[0].layout
-        for output in self._outputs[1:]:
-            _check_same_order(self._outputs[0], output)
-        messages = (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
-                    else get_manifest_warnings(self.url, self.manifest))
-        messages += check_late_outputs(list(dict.fromkeys(
-            [output.directory.url for output in self._outputs]
-            + [url for output in self._outputs for url in output.directory.link_urls])))
+        with share_s3_client():
+            self._outputs = [_open_output(os.fspath(item)) for item in (url, *more_urls)]
+            self.manifests = tuple(output.manifest for output in self._outputs)
+            self._layout = self._outputs[0].layout
+            for output in self._outputs[1:]:
+                _check_same_order(self._outputs[0], output)
+            messages = (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
+                        else get_manifest_warnings(self.url, self.manifest))
+            messages += check_late_outputs(list(dict.fromkeys(
+                [output.directory.url for output in self._outputs]
+                + [url for output in self._outputs for url in output.directory.link_urls])))
         for message in messages:
             warnings.warn(message, OutputWarning, stacklevel=2)
 
@@ -134,7 +136,7 @@ class SortedOutput:
                    prefix: Key | None = None, key: Key | None = None,
                    shard: tuple[int, int] | None = None, columns: str | None = None) -> "Table":
         """Returns the table of read_batches() for a query engine, which may scan it repeatedly."""
-        from rangesort.arrow import Table  # The optional dependency `arrow`.
+        from rangesort.table import Table  # The optional dependency `arrow`.
 
         return Table(lambda: self.read_batches(from_key=from_key, to_key=to_key, prefix=prefix,
                                                key=key, shard=shard, columns=columns))

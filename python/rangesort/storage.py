@@ -1,6 +1,8 @@
 """Read access to the files of a POSIX directory or an S3 prefix."""
 
 import contextlib
+import contextvars
+import dataclasses
 import os
 import re
 import time
@@ -31,6 +33,25 @@ class Gateway404Error(TransientError):
 
 class UnsupportedRequestError(OSError):
     """The store refuses a request, and would refuse it again."""
+
+
+@dataclasses.dataclass
+class _S3Connection:
+    client: Any = None  # Created by the first directory, and replaced if the keys are rotated.
+
+
+_shared_connection = contextvars.ContextVar[_S3Connection]("shared_connection")
+
+
+@contextlib.contextmanager
+def share_s3_client() -> Iterator[None]:
+    """The directories that this block opens use one client, which takes about 10 MiB. Another
+    block reads the settings again, and inherits no socket from before a fork."""
+    token = _shared_connection.set(_S3Connection())
+    try:
+        yield
+    finally:
+        _shared_connection.reset(token)
 
 
 class Directory(Protocol):
@@ -92,8 +113,9 @@ class S3Directory:
         self.url = f"s3://{bucket_and_prefix.rstrip('/')}"
         self.link_urls: list[str] = []
         self._bucket, _, self._prefix = f"{bucket_and_prefix.rstrip('/')}/".partition("/")
+        self._connection = _shared_connection.get(_S3Connection())
         with self._translate_errors(""):
-            self._client = create_s3_client()
+            self._connection.client = self._connection.client or create_s3_client()
 
     def get_size(self, path: str) -> int:
         def request_size(client: Any) -> int:
@@ -152,7 +174,7 @@ class S3Directory:
 
     def _check_object_reply(self, path: str, reply: dict[str, Any]) -> None:
         """Raises TransientError for a gateway's own page."""
-        _replying_endpoint_urls.add(self._client.meta.endpoint_url)
+        _replying_endpoint_urls.add(self._connection.client.meta.endpoint_url)
         if ("x-amz-request-id" not in reply["ResponseMetadata"]["HTTPHeaders"]
                 and ("ETag" not in reply or reply.get("ContentType", "").startswith("text/html"))):
             raise TransientError(f"url={self.url}/{path}: the reply has no request id, and HTML "
@@ -190,7 +212,7 @@ class S3Directory:
         delay_seconds = 0.02
         may_reload_keys = True
         while True:
-            client, keys = self._client, None
+            client, keys = self._connection.client, None
             try:
                 with self._translate_errors(path):
                     keys = load_static_credentials(client)
@@ -215,9 +237,9 @@ class S3Directory:
         """Returns whether the source now has other keys. botocore reads them once for a client."""
         with contextlib.suppress(OSError, ValueError), self._translate_errors(""):
             client = create_s3_client()
-            if (client.meta.endpoint_url == self._client.meta.endpoint_url
+            if (client.meta.endpoint_url == self._connection.client.meta.endpoint_url
                     and load_static_credentials(client) != refused_keys):
-                self._client = client
+                self._connection.client = client
                 return True
         return False
 

@@ -125,6 +125,24 @@ def test_python_reports_a_failing_credential_process_as_os_error(cluster, output
     assert type(error) is OSError and "credential_process" in str(error)
 
 
+def test_python_loads_credentials_once_for_all_outputs_of_a_reader(cluster, output_url,
+                                                                   monkeypatch):
+    other_url = get_output_url(publish_records(cluster, make_records(RECORD_COUNT, seed=3),
+                                               directory="other-input", output="other/output"))
+    key_id, secret_key = remove_key_variables(cluster, monkeypatch)
+    keys_path, log_path, config_path = (cluster.directory / name
+                                        for name in ("keys.json", "calls", "config"))
+    keys_path.write_text(json.dumps({"Version": 1, "AccessKeyId": key_id,
+                                     "SecretAccessKey": secret_key}))
+    config_path.write_text(
+        f"[default]\ncredential_process = sh -c 'echo >>{log_path}; cat {keys_path}'\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(config_path))
+    for reader_count in (1, 2):
+        output = rangesort.SortedOutput(output_url, other_url)
+        assert sum(map(len, output.read_arrays())) == 2 * RECORD_COUNT
+        assert log_path.read_text().count("\n") == reader_count
+
+
 def send_gateway_404(request):
     request.send_reply(Reply(404, b"page not found\n"))
 

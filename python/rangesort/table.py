@@ -1,0 +1,47 @@
+"""The table of `open_table`. Needs the optional dependency `arrow`."""
+
+import contextlib
+import types
+from collections.abc import Callable
+from typing import Any
+
+import pyarrow
+
+from rangesort.arrow import export_batches
+
+
+class Table:
+    """A table in Arrow's PyCapsule interface. Each scan reads the records again."""
+
+    def __init__(self, read_batches: Callable[[], pyarrow.RecordBatchReader]) -> None:
+        self._read_batches = read_batches
+        self.schema = read_batches().schema
+
+    def __arrow_c_schema__(self) -> object:
+        return self.schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._read_batches().__arrow_c_stream__(requested_schema)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """DuckDB passes a stream to Arrow's scanner, which reads ahead without a bound, but asks a
+        Dataset for its own scanner. A real subclass would crash Arrow's functions that take one."""
+        return _reported_class
+
+
+def _create_scanner(table: Table, **options: Any) -> types.SimpleNamespace:
+    """Applies `options`, such as `columns` and `filter`, to one batch at a time."""
+    def scan_batch(batch: pyarrow.RecordBatch | pyarrow.Table) -> pyarrow.Table:
+        return pyarrow.dataset.dataset(batch).to_table(**options, use_threads=False)
+
+    return types.SimpleNamespace(to_reader=lambda: export_batches(
+        scan_batch(table.schema.empty_table()).schema,
+        (result for batch in table._read_batches() for result in scan_batch(batch).to_batches())))
+
+
+_reported_class: type = Table
+with contextlib.suppress(ImportError):  # Without that module, DuckDB reads the stream itself.
+    import pyarrow.dataset
+
+    _reported_class = type("Table", (pyarrow.dataset.Dataset,), {"scanner": _create_scanner})
