@@ -1,12 +1,15 @@
 #include "worker/scratch_identity.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <xxhash.h>
 
+#include <cerrno>
 #include <regex>
 
 #include "base/file_io.h"
 #include "base/random_id.h"
+#include "net/socket.h"
 #include "storage/url.h"
 #include "worker/process_info.h"
 
@@ -40,6 +43,19 @@ Result<std::string> load_worker_id(const std::string& directory_path) {
   }
   const std::string identity = fmt::format("{} {} {}", seed, get_host_name(), directory_path);
   return fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
+}
+
+Result<FileDescriptor> reserve_worker_id(const std::string& directory_path) {
+  RS_ASSIGN_OR_RETURN(const std::string worker_id, load_worker_id(directory_path));
+  const net::SocketAddress address = net::make_unix_address("rangesort-scratch-" + worker_id);
+  // It never listens, and so accepts no connection.
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (socket.is_open() && ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address.storage),
+                                 address.size) == 0) {
+    return socket;
+  }
+  if (errno != EADDRINUSE) return net::make_socket_error(errno, "bind");
+  return make_error(StatusCode::kAlreadyExists, "worker_id={} is in use", worker_id);
 }
 
 std::optional<ScratchOwner> read_scratch_owner(const std::string& directory_path) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/file_descriptor.h"
 #include "base/status.h"
 
 namespace rangesort::worker {
@@ -25,6 +26,10 @@ std::string get_identity_path(const std::string& directory_path);
 // Creates the seed if it is absent. The host name and the path enter the id, so that a copy of a
 // directory is another worker.
 Result<std::string> load_worker_id(const std::string& directory_path);
+
+// Reserves the id of a subdirectory on this host until the result is closed. Unlike a file lock,
+// that outlasts a remount. Returns kAlreadyExists if a running worker has reserved it.
+Result<FileDescriptor> reserve_worker_id(const std::string& directory_path);
 
 // Returns nothing if the file is unreadable or names no owner.
 std::optional<ScratchOwner> read_scratch_owner(const std::string& directory_path);

@@ -150,12 +150,21 @@ Result<FileDescriptor> try_lock_directory(const std::string& path) {
   return make_errno_error(errno, "flock", path);
 }
 
+// Also returns a closed descriptor if its worker is running, but has lost the lock in a remount.
+Result<FileDescriptor> try_lock_unused_directory(const std::string& path) {
+  RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
+  if (lock.is_open() && absl::IsAlreadyExists(reserve_worker_id(path).status())) {
+    return FileDescriptor();
+  }
+  return lock;
+}
+
 // Returns the files in the subdirectories that no worker has locked.
 std::vector<OwnedFile> list_abandoned_files(const std::vector<std::string>& root_paths,
                                             Status& first_error) {
   // The lock is released at once, so that a starting worker does not skip the subdirectory.
   const auto is_unlocked = [](const std::string& path) {
-    return try_lock_directory(path).value_or(FileDescriptor()).is_open();
+    return try_lock_unused_directory(path).value_or(FileDescriptor()).is_open();
   };
   std::vector<OwnedFile> abandoned_files;
   for (const std::string& root_path : root_paths) {
@@ -267,20 +276,24 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
 }
 
 Result<ScratchSpace::LockedDirectory> ScratchSpace::take_subdirectory(std::string path,
-                                                                      FileDescriptor lock) const {
+                                                                      FileDescriptor lock) {
   struct stat attributes {};
   if (::fstat(lock.get(), &attributes) != 0) return make_errno_error(errno, "fstat", path);
   // A disk may be full or read-only. Without an owner, its runs are kept for the default time.
   if (run_retention_.count() > 0 || !is_of_cluster(read_scratch_owner(path), cluster_hash_)) {
     write_scratch_owner(path, {cluster_hash_, run_retention_}).IgnoreError();
   }
+  // After a remount, this worker has reserved it already.
+  if (Result<FileDescriptor> reservation = reserve_worker_id(path); reservation.ok()) {
+    id_reservations_.push_back(*std::move(reservation));
+  }
   return LockedDirectory{std::move(path), std::move(lock), {attributes.st_dev, attributes.st_ino}};
 }
 
 Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
-    const std::string& root_path) const {
+    const std::string& root_path) {
   for (std::string& path : list_preferred_subdirectories(root_path, cluster_hash_)) {
-    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
+    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_unused_directory(path));
     if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
   }
   std::error_code error;
@@ -294,7 +307,7 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
       return make_errno_error(errno, "mkdir", path);
     }
     RS_RETURN_IF_ERROR(check_path_owners(path));
-    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
+    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_unused_directory(path));
     if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
   }
 }

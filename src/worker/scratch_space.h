@@ -142,9 +142,9 @@ class ScratchSpace {
 
   ScratchSpace() = default;
   // Requires: `lock` is the locked directory at `path`.
-  Result<LockedDirectory> take_subdirectory(std::string path, FileDescriptor lock) const
+  Result<LockedDirectory> take_subdirectory(std::string path, FileDescriptor lock)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Result<LockedDirectory> lock_subdirectory(const std::string& root_path) const
+  Result<LockedDirectory> lock_subdirectory(const std::string& root_path)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Locks a new subdirectory if the present one was deleted or its disk was replaced.
   Status ensure_writable_directory(size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -161,6 +161,8 @@ class ScratchSpace {
 
   Mutex mutex_;  // Held during file system calls, so nothing that a heartbeat needs may take it.
   std::vector<LockedDirectory> directories_ ABSL_GUARDED_BY(mutex_);  // One for each root path.
+  // Of every subdirectory that it has used, since it keeps the id and the runs of each.
+  std::vector<FileDescriptor> id_reservations_ ABSL_GUARDED_BY(mutex_);
   size_t next_directory_index_ ABSL_GUARDED_BY(mutex_) = 0;
   std::chrono::seconds run_retention_ ABSL_GUARDED_BY(mutex_){};
 

@@ -164,6 +164,23 @@ TEST_F(ScratchSpaceTest, ReturnsToItsOwnSubdirectoryAfterARemount) {
   fs::remove_all(old_root);
 }
 
+TEST_F(ScratchSpaceTest, LeavesTheSubdirectoryOfARunningWorkerAloneAfterARemount) {
+  const auto first = open_space();
+  auto second = open_space();
+  const std::string second_id = second->get_worker_id();
+  ScratchFile file = first->create_file(1).value();
+  std::ofstream(file.get_path()) << "records";
+  const fs::path old_root = root_.string() + ".old";
+  fs::rename(root_, old_root);
+  fs::copy(old_root, root_, fs::copy_options::recursive);
+  fs::remove_all(old_root);
+  second.reset();
+  second = open_space();
+  EXPECT_EQ(second->get_worker_id(), second_id);
+  EXPECT_TRUE(second->delete_all_files().ok());
+  EXPECT_TRUE(fs::exists(file.get_path()));
+}
+
 class RunStoreTest : public ScratchSpaceTest {
  protected:
   RunStoreTest() {
