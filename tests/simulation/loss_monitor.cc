@@ -229,16 +229,20 @@ void LossMonitor::sample_disks() {
     WorkerHistory& history = workers_[worker->get_node()];
     const ModelResource& disk = worker->get_hardware().disk;
     std::deque<double>& times_ms = history.disk_work_times_ms;
-    const bool is_lone_stall = !times_ms.empty() && disk.get_work_time() == times_ms.back() &&
-                               2 * stalled_count <= present_count;
-    history.lone_stall_ms = is_lone_stall ? history.lone_stall_ms + kSampleIntervalMs : 0;
+    const bool has_query = std::ranges::any_of(worker->get_tasks(), [](const ModelTask& task) {
+      return task.get_task().attempt().kind() == proto::QUERY_TASK;
+    });
+    const bool is_query_stalled = has_query && !times_ms.empty() &&
+                                  disk.get_work_time() == times_ms.back() &&
+                                  2 * stalled_count <= present_count;
+    history.query_stall_ms = is_query_stalled ? history.query_stall_ms + kSampleIntervalMs : 0;
     times_ms.push_back(disk.get_work_time());
     if (std::ssize(times_ms) > 2 + kSlowWindowMs / kSampleIntervalMs) times_ms.pop_front();
   }
 }
 
 // A holder is slow if it has reads to serve, and its disk has had at most a fifth of the median
-// holder's speed over at least kSlowWindowMs. Its probe shows a stall even without other holders.
+// holder's speed over at least kSlowWindowMs. So is one whose disk stalls a rebalancing query.
 void LossMonitor::find_slow_holders() {
   const auto get_work_ms = [&](ModelWorker& worker) {
     const std::deque<double>& times_ms = workers_[worker.get_node()].disk_work_times_ms;
@@ -254,7 +258,7 @@ void LossMonitor::find_slow_holders() {
     const bool is_behind =
         median_ms > 0 && std::floor(kSlowFactor * get_work_ms(*worker)) <= std::ceil(median_ms);
     const bool is_slow =
-        worker->has_pending_read() && (is_behind || history.lone_stall_ms >= kSlowDurationMs);
+        worker->has_pending_read() && (is_behind || history.query_stall_ms >= kSlowDurationMs);
     if (!std::exchange(history.is_slow, is_slow) && is_slow)
       world_.record_event("holder_is_slow", fmt::format("node={}", worker->get_node()));
     record_relocatable_runs(worker->get_node());
