@@ -30,6 +30,6 @@ Two new fields in the protocol. A worker that finds no coordinator keeps old run
 
 ## Tests
 
-`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. It now uses runs of a job that the coordinator lacks, since the others no longer expire on the worker. `test_runs_of_a_prepared_job_survive_a_forward_step_of_the_clock_of_their_worker` found the runs deleted with the first fix. The coordinator's case has no expected failure: the program is static, so a test cannot set its clock.
+`test_runs_are_kept_for_the_time_of_retain_failed` in `tests/faults/test_run_lifetime.py` found the runs deleted before. The three original scripts pass. It now uses runs of a job that the coordinator lacks, since the others no longer expire on the worker. `test_runs_of_a_prepared_job_survive_a_forward_step_of_the_clock_of_their_worker` found the runs deleted with the first fix. The coordinator's case has the expected failure `test_coordinator_whose_clock_is_days_ahead_keeps_a_failed_job`. It runs a unit test, since the program is static and a test cannot set its clock.
 
 `test_cluster_with_a_shorter_retention_keeps_the_runs_of_another` in `tests/faults/test_shared_scratch.py` found the runs deleted with b16156e. `KeepsFilesOfAnAbsentWorkerForItsOwnRetention` covers the hourly scan.

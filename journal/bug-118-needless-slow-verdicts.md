@@ -34,18 +34,20 @@ Seed 92047371 showed that the deletion of a bad stream's runs, for lack of scrat
 
 ## Open causes
 
-`tests/known_bugs/test_known_repeated_work.py` has an expected failure for each but the last.
+`tests/known_bugs/test_known_repeated_work.py` has an expected failure for each.
 
 - CPU saturation delays one worker's heartbeat by 2 s before any other's (401005, 21042485). That is the evidence of a paused worker.
-- The rerun of a deleted run is the only task that can progress when all workers slow down, and gets a backup (21016860, 15069759, 15071286, 15097515, 22037508). That is the evidence of a slow worker. Without the backup, every reduce would wait for a slow one.
+- The rerun of a deleted run is the only task that can progress when all workers slow down, and gets a backup (21016860, 15069759, 15071286, 15097515, 22037508, 24001803). That is the evidence of a slow worker. Without the backup, every reduce would wait for a slow one.
 - On equally slow disks, a query waits 30 s behind the writes of a large map, and its holder counts as stalled (91020165). A timely probe cannot rule that out, because it reads only the first scratch disk.
 - A disk that is behind on writes and then stalls is slow 3.6 s after the stall (92011190).
+- The 5 s of a verdict include the window of 2 s that first showed the holder behind, although the fault may have begun within it. Verdicts came 4.7 s after a slowdown by 20 (24017005), and 4.1 s after a stall (24017183). The checker found those disks slow 0.1 s and 0.6 s later. A later verdict was not tried.
 - One of two slow disks among three is found slow (92027966). The cause is not established; an idle holder's last rate may be too high.
-- Underestimated streams on a faulty host can exceed the budget. Charging half of it there too would be exact, but a job of many gzip files would replace a slow host one map at a time.
+- Underestimated streams on a faulty host can exceed the budget. Charging half of it there too would be exact, but a job of many gzip files would replace a slow host two maps at a time, and not at all once half of the budget is spent. A delay without limit is worse than backups in idle slots, so that was rejected. Five such streams cost 2.5 times the budget in the expected failure.
+- Seed 24000438 is an error of the checker. After a rollback of the state, a new job adopted a run, which was deleted before that job's first assignment. The checker credited the loss to the forgotten job.
 
 ## The checker
 
-- A disk is slow at a fifth of the median holder's speed over 5.5 s, or after a stall of 4.4 s that most workers do not share, which is the manual's rule of the probe. It was compared with the fastest disk, and slow after a stall of 3.5 s. Absent workers are not counted (92011305).
+- A disk is slow at a fifth of the median holder's speed over 5.5 s, or once it has stalled a rebalancing query for 4.4 s while most disks work, which is the manual's rule of the probe. It was compared with the fastest disk, and slow after a stall of 3.5 s. Absent workers are not counted (92011305).
 - That is also evaluated at each repeated assignment, since a read may be pending only between two samples (22016395).
 - An attempt has its true size. An optional one keeps its own: a later, required attempt of a file that had grown was charged in its place (91001001).
 - A client repeats a submission that is refused because a file changed again during its comparison. That reply has its own wording now, which the checker did not know (92042490).
@@ -58,6 +60,6 @@ Seed 92047371 showed that the deletion of a bad stream's runs, for lack of scrat
 - If all reduces wait for a holder that becomes slow, and its probe is on time, the verdict waits until the others serve again.
 - Until a worker is known to be faulty, at most two compressed files have a backup at one time, and none once half of the budget is spent.
 
-Of the 20,000 unused seeds from 24000000, four fail on dd2decf. 24000438, 24017005 and 24017183 repeat 1.5 times the budget, and 24001803 reruns 2 of 102 maps without a loss. Each ends with a correct output. They are expected failures, and their causes are not established.
+Of the 20,000 unused seeds from 24000000, four fail on dd2decf. 24000438, 24017005 and 24017183 repeat 1.5 times the budget, and 24001803 reruns 2 of 102 maps without a loss. Each ends with a correct output. They are expected failures, with the causes above.
 
-A second independent review, by a model, found the checker no weaker than that of 1.2, with two reservations. The credit for a stall of 4.4 s covers any pending read, whereas the manual's rule covers only a rebalancing query. And seed 92042490 and capacity seeds 1092 and 3283 no longer reach the cases for which they were added.
+A second independent review, by a model, found the checker no weaker than that of 1.2, with two reservations. The credit for a stall of 4.4 s covered any pending read, whereas the manual's rule covers only a rebalancing query. It now covers only that. Without any such credit, capacity seed 236 fails on a verdict that follows the manual: half of the disks hang during a query, so no median shows it. And seed 92042490 and capacity seeds 1092 and 3283 no longer reach the cases for which they were added.

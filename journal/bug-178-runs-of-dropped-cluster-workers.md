@@ -1,6 +1,8 @@
 # Bug 178: after cluster --workers is lowered, the dropped workers' runs stay
 
-State: fixed
+State: partly fixed
+
+Known issue: If `cluster` has an explicit `--scratch`, and `--workers` is lowered in the same start as an upgrade from 1.2 or a move of `--directory`, the dropped workers' maps rerun and their runs are never deleted. Start it once with the earlier `--workers` first, or delete their `worker-N` directories.
 
 Found by the model tester "operator2" (find 9).
 
@@ -16,12 +18,14 @@ The runs of a prepared job outlived that job and the drain of the host. Their ma
 
 Such directories that have runs become a further `--scratch` of the remaining workers, which use and delete the runs. With an explicit `--scratch`, which another cluster may use, only subdirectories that name this cluster count (bug 136). The model tester "disks3" showed that this condition lost runs in the default scratch after an upgrade or a move of `--directory` (find 6). The first fix, b16156e, went by the workers' logs, and the model tester "scratch3" showed that the runs stayed once those were deleted (find 8).
 
+After an upgrade or a move, a subdirectory of an explicit `--scratch` names no cluster, or another one. So does that of a stopped cluster with more workers, whose runs this one would take away. Nothing on disk tells the two apart, so those runs stay.
+
 ## Cost
 
-The adopted runs count towards `--scratch-limit`. With an explicit `--scratch`, do not lower `--workers` in the same start as an upgrade from 1.2 or a move of `--directory`: the dropped runs would stay.
+The adopted runs count towards `--scratch-limit`.
 
 ## Tests
 
 `test_cluster_with_fewer_workers_uses_and_deletes_the_runs_of_the_others` in `tests/faults/test_run_lifetime.py` had reruns before. The original script passes.
 
-Its case without logs, in a moved directory, had reruns with both earlier fixes.
+Its case without logs, in a moved directory, had reruns with both earlier fixes. `test_cluster_with_fewer_workers_and_a_new_name_uses_an_explicit_scratch` in `tests/known_bugs/test_known_run_lifetime.py` is the expected failure.

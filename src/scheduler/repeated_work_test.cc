@@ -312,6 +312,19 @@ TEST(StreamBudgetTest, ManyOverdueStreamsGetTwoBackupsUnlessTheirWorkersAreSlow)
   }
 }
 
+// An open bug: tests/known_bugs/test_known_repeated_work.py runs this as an expected failure.
+TEST(StreamBudgetTest, DISABLED_UnderestimatedStreamsOnSlowWorkersStayWithinTheBudget) {
+  StreamJob job(StreamJob::create_state(std::vector<uint64_t>(100, 10)), 120);
+  for (uint32_t index = 0; index < 100; ++index) job.start_map(index, index);
+  job.run_for(1s);
+  for (uint32_t index = 0; index < 95; ++index) job.finish_map(index, 10);
+  for (const WorkerIndex index : {95, 96, 98}) job.cluster.health.mark_slow(index, 1min);
+  job.run_for(5s);
+  for (uint32_t index = 95; index < 100; ++index) job.finish_map(index, 1000);
+  job.run_for(5s);
+  EXPECT_LE(job.execution->job.optional_bytes(), 2 * 1000 * kRecordSize) << "known bug";
+}
+
 TEST(ReservationTest, RunningJobReleasesTheUnspentRest) {
   Scenario scenario(100, 2, 100);  // The budget is 10 runs.
   scenario.workers[0].is_silent = true;
@@ -464,6 +477,29 @@ TEST(FailingTaskTest, BriefRetriesAreNoProgress) {
   ASSERT_GT(job.get_attempts_on(0).at(0)->progress.fraction, 0);
   EXPECT_EQ(tasks.get_progress_time(), progress_time);
   job.run_for(2s);
+  EXPECT_GT(tasks.get_progress_time(), progress_time);
+}
+
+// Otherwise each reconnection of a hung worker would clear the blocked_reason for 30 s.
+TEST(AdoptedTaskTest, EarlierProgressIsNotNew) {
+  StreamJob job(StreamJob::create_state({10}), 1);
+  TaskSet& tasks = job.maps->get_tasks();
+  job.run_for(1s);
+  const Instant progress_time = tasks.get_progress_time();
+  const proto::Attempt identity = job.get_attempts_on(0).at(0)->identity;
+  job.run_for(40s, /*fraction_per_second=*/0);
+  tasks.handle_loss(*job.cluster.attempts.remove_attempt(job.get_worker(0), identity.attempt_id()));
+  tasks.adopt_attempt(job.cluster.attempts.add_attempt(job.get_worker(0), identity));
+  const auto report_progress = [&](double fraction) {
+    proto::Heartbeat heartbeat;
+    heartbeat.add_progress()->set_attempt_id(identity.attempt_id());
+    heartbeat.mutable_progress(0)->set_fraction(fraction);
+    job.cluster.attempts.store_progress(job.get_worker(0), heartbeat);
+    tasks.handle_tick();
+  };
+  report_progress(0.001);
+  EXPECT_EQ(tasks.get_progress_time(), progress_time);
+  report_progress(0.002);
   EXPECT_GT(tasks.get_progress_time(), progress_time);
 }
 

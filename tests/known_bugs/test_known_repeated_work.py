@@ -9,12 +9,11 @@ import subprocess
 import pytest
 
 from support.cluster import BINARY
-from support.known_bug import expect_bug, mark_known_bug
+from support.known_bug import check_disabled_unit_test, expect_bug, mark_known_bug
 
 RERUN_LIMIT = "I6: more than 1% of the maps reran"
 BUDGET = "I6: re-executed work exceeds lost work"
 TIME_LIMIT = "I8: a job finished late"
-NO_PROGRESS = "a job made no progress for 60 s"
 
 
 @pytest.mark.parametrize(("seed", "violation"), [
@@ -25,13 +24,12 @@ NO_PROGRESS = "a job made no progress for 60 s"
         (91020165, TIME_LIMIT, 118, "write_backlog_delays_a_query"),
         (92011190, BUDGET, 118, "write_backlog_hastens_a_verdict"),
         (92027966, BUDGET, 118, "verdict_among_mostly_slow_disks"),
-        (24000438, BUDGET, 118, "cause_not_established"),
-        (24001803, RERUN_LIMIT, 118, "cause_not_established"),
-        (24017005, BUDGET, 118, "cause_not_established"),
-        (24017183, BUDGET, 118, "cause_not_established"),
+        (24000438, BUDGET, 118, "checker_credits_a_deleted_run_to_a_forgotten_job"),
+        (24001803, RERUN_LIMIT, 118, "reruns_get_backups_in_a_general_slowdown"),
+        (24017005, BUDGET, 118, "verdict_after_4700_ms_of_slowness"),
+        (24017183, BUDGET, 118, "verdict_after_a_stall_of_4100_ms"),
         (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
-        (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk"),
-        (92053213, NO_PROGRESS, 200, "stalls_and_pauses_give_no_blocked_reason")]])
+        (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk")]])
 def test_seed_stays_within_its_limits(seed, violation):
     result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--seed", str(seed)],
                             capture_output=True, text=True)
@@ -39,3 +37,8 @@ def test_seed_stays_within_its_limits(seed, violation):
     assert result.returncode == 0 or f"FAILED seed={seed}: {violation}" in result.stdout, result
     with expect_bug():
         assert result.returncode == 0, result.stdout
+
+
+@mark_known_bug(118)
+def test_backups_of_underestimated_streams_stay_within_the_budget():
+    check_disabled_unit_test("scheduler", "UnderestimatedStreamsOnSlowWorkersStayWithinTheBudget")

@@ -1,8 +1,11 @@
 """Strict expected failures for the open bugs that README.md lists under "Known issues"."""
 
 import contextlib
+import subprocess
 
 import pytest
+
+from support.cluster import BINARY
 
 
 class KnownBugError(AssertionError):
@@ -23,3 +26,16 @@ def expect_bug():
         yield
     except AssertionError as error:
         raise KnownBugError(str(error)) from error
+
+
+def check_disabled_unit_test(library, test_name):
+    """Runs the test DISABLED_`test_name`, in which the bug fails one assertion, with the message
+    "known bug"."""
+    result = subprocess.run([BINARY.parent / f"src/{library}/{library}_test",
+                             "--gtest_also_run_disabled_tests",
+                             f"--gtest_filter=*.DISABLED_{test_name}"],
+                            capture_output=True, text=True)
+    assert "1 test from 1 test suite ran" in result.stdout, result
+    assert result.stdout.count(": Failure\n") == result.stdout.count("\nknown bug\n"), result.stdout
+    with expect_bug():
+        assert result.returncode == 0, result.stdout

@@ -42,6 +42,7 @@ std::string AttemptTable::create_attempt_id() {
 Attempt& AttemptTable::start_attempt(GroupId group_id, const Worker& worker, proto::Task task) {
   Attempt& attempt = add_attempt(worker, task.attempt());
   attempt.memory = {task.memory_bytes(), task.output_buffer_bytes()};
+  attempt.initial_fraction = 0;
   add_to_group(group_id, attempt);
   proto::CoordinatorMessage message;
   *message.mutable_task() = std::move(task);
@@ -101,6 +102,7 @@ void AttemptTable::store_progress(const Worker& worker, const proto::Heartbeat& 
     const auto entry = attempts_.find(progress.attempt_id());
     if (entry == attempts_.end() || entry->second.worker_index != worker.index) continue;
     Attempt& attempt = entry->second;
+    if (!attempt.initial_fraction) attempt.initial_fraction = progress.fraction();
     // Progress falls when a task repeats a step. A task that only does that has stalled.
     if (progress.fraction() > attempt.progress.fraction && progress.fraction() <= 1) {
       attempt.progress = {now, progress.fraction()};

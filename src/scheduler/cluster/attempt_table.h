@@ -30,6 +30,8 @@ struct Attempt {
   // One to two progress windows old, and less than one.
   ProgressSample older_progress;
   ProgressSample newer_progress;
+  // What it had reached before this session, which its first report shows if it was adopted.
+  std::optional<double> initial_fraction;
   double relative_size = 1;  // The multiple of the median duration that its task should take.
   bool is_optional = false;
   bool is_stalled = false;  // Its task no longer counts on it, although it may still finish first.

@@ -343,7 +343,7 @@ void TaskSet::handle_tick() {
       const bool may_fail_again =
           failures_.contains(task_index) &&
           context_.get_now() - attempt->start_time < kPolicy.progress_window;
-      if (attempt->progress.fraction > 0 && !may_fail_again) {
+      if (attempt->progress.fraction > attempt->initial_fraction.value_or(0) && !may_fail_again) {
         progress_time_ = std::max(progress_time_, attempt->progress.time);
       }
     }
