@@ -1,8 +1,8 @@
 # Bug 95: drain deletes the runs of a job that is not running
 
-State: open
+State: partly fixed
 
-Known issue: `drain` deletes the runs of a prepared, suspended or failed job without having them recomputed, so those maps rerun when the job continues. Drain after such jobs have finished, or repeat `--prepare` after the drain.
+Known issue: `drain` still deletes the runs of a prepared, suspended or failed job if no other worker can recompute them at that time, as when it is the last worker, scratch is full or the input is unreadable. Those maps rerun when the job continues. Start the replacement before the drain.
 
 Found by the model tester "history" (find H4), on 2b3457f.
 
@@ -12,17 +12,22 @@ The worker deleted its eight runs and exited while another was idle. The night's
 
 ## Cause
 
-`Dispatcher::check_session` (`src/scheduler/dispatcher.cc`) asks only the running job whether it needs the holder.
+`Dispatcher::check_session` (`src/scheduler/dispatcher.cc`) asked only the running job whether it needs the holder.
 
 ## Fix
 
-None was built. Two designs were rejected from reading the code:
+A draining worker stays while any unreleased job may have runs on it (`needs_relocation`). A suspended job moves them when it runs again. For a prepared or failed job, `RunRelocation` (`src/scheduler/jobs/run_relocation.h`) asks for inventories and repeats the maps once no job is running. It is no execution: it logs one event, and leaves the job's state, counters and expiry alone. If that job continues, it inherits the running maps. Any other job, or a takeover, aborts them, and they start again later.
 
-- Queueing a prepared job at the drain. If its last workers are then drained too, its maps have no worker, and `MapStage::needs_holder` keeps the drain waiting without limit. The job could also fail and alert without any command, and its retention would start again.
-- Moving the runs without a change of the job's state. Expiry, replacement and status all assume that only a running job has an execution. A suspended job would still not be covered, unless the drain waited for the whole job before it.
+The drain gives up a map that fails on all workers, and all maps if no other worker has the memory for them or none progresses for 5 minutes. Waiting instead was rejected: a job that has failed for its input or for scratch would keep a host, and the records on it, for 48 hours, and the documented removal of all hosts would not end.
 
-Each map is repeated once either way. The bug delays that work until the job continues.
+Queueing a prepared job at the drain was rejected too. It could fail and alert without any command, and its retention would start again.
+
+## Cost
+
+A drain takes as long as those maps. A worker has one active run set, so with such runs it also waits for the running and queued jobs; its `problem` then names the job to `cancel`. The moved runs of a failed job occupy the scratch of the other workers. Protocol and state are unchanged.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_drain_has_the_runs_of_a_prepared_job_recomputed`. It covers a prepared job only.
+All cases of `tests/faults/test_drain_of_stopped_jobs.py` failed before, since the runs were deleted at once. The original script passes. `DrainingWorkerDoesNotCountAsLargeEnoughToDecode` now answers the inventory request of the drain, within the same time.
+
+`test_drain_of_the_last_worker_keeps_the_runs_of_a_prepared_job_for_its_successor` in `tests/known_bugs/test_known_capacity.py` is the expected failure.

@@ -210,7 +210,12 @@ TEST(ShortageTest, DrainingWorkerDoesNotCountAsLargeEnoughToDecode) {
     EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("ARENA_TOO_SMALL"));
     scenario.workers[2].hello.set_arena_bytes(4 * kMiB);
     if (is_replaced) scenario.connect_worker(2);
-    scenario.run_for(10s);
+    scenario.run_for(6s);
+    // The drain asks for the runs of the failed job.
+    if (!is_replaced) {
+      for (const size_t index : {0, 1}) scenario.send_inventory(index);
+    }
+    scenario.run_for(4s);
     EXPECT_EQ(scenario.get_status().error().code(), is_replaced ? "" : "plan_impossible");
     EXPECT_FALSE(scenario.get_status().has_blocked_reason());
     EXPECT_TRUE(scenario.workers[0].was_told_to_exit);

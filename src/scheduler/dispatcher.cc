@@ -61,6 +61,9 @@ void Dispatcher::handle_worker_message(SessionId session_id, const proto::Worker
   }
   if (message.has_result()) handle_result(*worker, message.result());
   if (execution_) execution_->handle_worker_message(*worker, message);
+  if (relocation_ && message.has_inventory()) {
+    relocation_->handle_inventory(*worker, message.inventory());
+  }
 }
 
 void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
@@ -91,6 +94,7 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
                       is_routine);
   registry_.send_released_run_sets(worker);
   if (execution_) execution_->handle_worker_joined(worker, !hello.unacknowledged_results().empty());
+  if (relocation_) relocation_->handle_worker_joined(worker);
   for (const proto::TaskResult& result : hello.unacknowledged_results()) {
     handle_result(worker, result);
   }
@@ -166,6 +170,8 @@ void Dispatcher::end_attempt(Worker& worker, const std::string& attempt_id,
     pending->second.batch->handle_attempt_end(*attempt, result);
   } else if (execution_ && execution_->get_job().job_id() == owner_id) {
     execution_->handle_attempt_end(*attempt, result);
+  } else if (relocation_ && attempt->identity.kind() == proto::MAP_TASK) {
+    relocation_->handle_attempt_end(*attempt, result);
   } else if (result == nullptr && attempt->identity.kind() == proto::REDUCE_TASK) {
     registry_.get_cleanup().repeat_cleanup(owner_id);
   }
@@ -189,6 +195,7 @@ void Dispatcher::handle_health_changed(const WorkerHealth::Change& change) {
                                                            problem.empty() ? "" : " ", problem));
   }
   if (execution_) execution_->handle_worker_changed(worker);
+  if (relocation_) relocation_->handle_health_changed(change.index);
   for (auto& [batch_id, pending] : batches_) {
     pending.batch->get_tasks().handle_health_changed(change.index);
   }
@@ -197,6 +204,17 @@ void Dispatcher::handle_health_changed(const WorkerHealth::Change& change) {
 void Dispatcher::start_draining(Worker& worker) {
   worker.draining = true;
   if (execution_) execution_->handle_worker_changed(worker);
+}
+
+const proto::JobRecord* Dispatcher::find_job_to_relocate(const Worker& worker) const {
+  if (!worker.draining || worker.was_told_to_exit || !cluster_.is_responsive(worker.index)) {
+    return nullptr;
+  }
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    if (is_executing(job.job_id()) && execution_->is_tracking_runs()) continue;
+    if (needs_relocation(cluster_, job, worker)) return &job;
+  }
+  return nullptr;
 }
 
 void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
@@ -233,7 +251,8 @@ void Dispatcher::check_session(Worker& worker) {
     remove_worker(worker, fmt::format("no heartbeat for {} ms", silence.count()));
   } else if (worker.draining && !worker.was_told_to_exit && cluster_.is_responsive(worker.index) &&
              cluster_.attempts.get_attempts_on(worker.index).empty() &&
-             !(execution_ && execution_->needs_worker(worker))) {
+             !(execution_ && execution_->needs_worker(worker)) &&
+             find_job_to_relocate(worker) == nullptr) {
     worker.was_told_to_exit = true;
     proto::CoordinatorMessage message;
     message.set_exit(true);
@@ -266,6 +285,7 @@ void Dispatcher::handle_tick() {
   ++cluster_.capacity_version;  // Retry delays and penalties expire.
   may_be_outranked_ = true;     // A listing becomes overdue, or ends.
   if (execution_) execution_->handle_tick();
+  if (relocation_) relocation_->handle_tick();
   for (auto& [batch_id, pending] : batches_) pending.batch->get_tasks().handle_tick();
 }
 
@@ -280,6 +300,7 @@ void Dispatcher::dispatch_work() {
   }
   advance_jobs();
   registry_.maintain_jobs();
+  advance_relocation();
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     entry->second.batch->get_tasks().assign_tasks();
     std::optional<proto::BatchReply> batch_reply = entry->second.batch->take_reply();
@@ -301,6 +322,10 @@ void Dispatcher::advance_jobs() {
       JobExecution::InheritedMaps maps;
       if (auto late = late_results_.extract(next->job_id()))
         maps.results = std::move(late.mapped());
+      if (relocation_ && relocation_->get_job_id() == next->job_id()) {
+        maps.attempts = relocation_->take_attempts();
+      }
+      relocation_.reset();
       execution_ = std::make_unique<JobExecution>(
           context_, cluster_, *next, get_or_add_details(next->job_id()), std::move(maps));
       registry_.start_job(*next);
@@ -323,6 +348,21 @@ void Dispatcher::advance_jobs() {
     } else if (execution_->needs_restart()) {
       restart_execution();
     } else {
+      return;
+    }
+  }
+}
+
+void Dispatcher::advance_relocation() {
+  if (relocation_) {
+    const proto::JobRecord* job = proto::find_job(context_.get_state(), relocation_->get_job_id());
+    if (job != nullptr && !job->released() && !relocation_->try_finish(*job)) return;
+    relocation_.reset();
+  }
+  if (execution_) return;
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (const proto::JobRecord* job = find_job_to_relocate(worker)) {
+      relocation_.emplace(context_, cluster_, *job);
       return;
     }
   }

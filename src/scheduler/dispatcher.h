@@ -7,6 +7,7 @@
 
 #include "scheduler/jobs/job_execution.h"
 #include "scheduler/jobs/job_registry.h"
+#include "scheduler/jobs/run_relocation.h"
 #include "scheduler/tasks/client_task_group.h"
 
 namespace rangesort::scheduler {
@@ -23,6 +24,9 @@ class Dispatcher {
   // Starts all work that the last events made possible.
   void dispatch_work();
   void start_draining(Worker& worker);
+  // Returns a job whose runs delay the drain of `worker`, or null. Those of the running job count
+  // only until its execution tracks them.
+  const proto::JobRecord* find_job_to_relocate(const Worker& worker) const;
 
   void start_batch(RequestId request_id, const proto::BatchRequest& request);
   double compute_batch_progress(RequestId request_id) const;
@@ -65,6 +69,7 @@ class Dispatcher {
   void report_worker_event(std::string type, std::string message, bool is_routine = false);
   bool try_suspend_job();
   void advance_jobs();
+  void advance_relocation();
   proto::JobDetails& get_or_add_details(const std::string& job_id);
 
   Context& context_;
@@ -72,6 +77,7 @@ class Dispatcher {
   JobRegistry& registry_;
   std::deque<std::pair<std::string, proto::JobDetails>> recent_details_;
   std::unique_ptr<JobExecution> execution_;
+  std::optional<RunRelocation> relocation_;  // Only without `execution_`.
   std::map<std::string, PendingBatch> batches_;
   // By job id, the results of maps that arrived while the job was stopped or suspended.
   std::map<std::string, std::vector<proto::MappedSplit>> late_results_;

@@ -299,6 +299,13 @@ std::vector<proto::WorkerStatus> Scheduler::get_worker_statuses() const {
     if (cluster.health.get_silence(worker.index) > proto::kLostWorkerRetention) continue;
     statuses.push_back(build_worker_status(cluster, worker));
     if (execution != nullptr) execution->fill_worker_status(worker, statuses.back());
+    const proto::JobRecord* job = implementation_->dispatcher.find_job_to_relocate(worker);
+    if (job != nullptr && execution != nullptr && job != &execution->get_job() &&
+        statuses.back().problem().empty()) {
+      statuses.back().set_problem(fmt::format(
+          "it may hold runs of job_id={}, which move after the running job; `cancel` deletes them",
+          job->job_id()));
+    }
   }
   add_earlier_lost_workers(implementation_->context, implementation_->cluster.workers, statuses);
   return statuses;

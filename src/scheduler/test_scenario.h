@@ -85,6 +85,16 @@ class Scenario {
     send_inventory(index);
   }
 
+  void send_inventory(size_t index) {
+    proto::WorkerMessage message;
+    message.mutable_inventory()->set_run_set_id(kRunSetId);
+    for (uint32_t offset = 0; offset < runs_per_worker_; ++offset) {
+      *message.mutable_inventory()->add_runs() =
+          create_stored_run(index * runs_per_worker_ + offset);
+    }
+    send_message(workers[index], message);
+  }
+
   void kill_worker(size_t index) {
     scheduler_.handle_session_closed(std::exchange(workers[index].session_id, 0));
   }
@@ -206,16 +216,6 @@ class Scenario {
     proto::WorkerMessage message;
     *message.mutable_hello() = worker.hello;
     send_message(worker, message);
-  }
-
-  void send_inventory(size_t index) {
-    proto::WorkerMessage message;
-    message.mutable_inventory()->set_run_set_id(kRunSetId);
-    for (uint32_t offset = 0; offset < runs_per_worker_; ++offset) {
-      *message.mutable_inventory()->add_runs() =
-          create_stored_run(index * runs_per_worker_ + offset);
-    }
-    send_message(workers[index], message);
   }
 
   void finish_task(ScenarioWorker& worker, const std::string& attempt_id,

@@ -52,12 +52,14 @@ def test_scratch_of_the_documented_size_suffices_for_a_stream(cluster):
 
 
 @mark_known_bug(95)
-def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
+def test_drain_of_the_last_worker_keeps_the_runs_of_a_prepared_job_for_its_successor(cluster):
     [old_worker] = cluster.start(1)
-    prepare_job(cluster, create_random_job(cluster, 100_000))
+    prepare_job(cluster, create_random_job(cluster, 10_000))
     run_count = len(old_worker.list_run_files())
-    [new_worker] = cluster.start(1)
     drain_worker(cluster, old_worker)
+    wait_until(lambda: (status := cluster.get_worker_status(old_worker))["state"] == "drained"
+               or status["problem"], "the drain ends or says why it waits")
+    [new_worker] = cluster.start(1)
     assert old_worker.wait_for_exit() == 0
     with expect_bug():
         assert len(new_worker.list_run_files()) == run_count > 0

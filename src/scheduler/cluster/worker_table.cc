@@ -73,6 +73,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.heartbeat.Clear();
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
   worker.session_id = session_id;
+  worker.relocated_job_ids.clear();
   worker.was_told_to_exit = false;
   worker.drain_result.reset();
   last_join_time_ = worker.join_time = context_.get_now();

@@ -33,6 +33,7 @@ struct Worker {
   // The last job that was planned again because this worker's scratch was full or failing.
   std::string scratch_failure_job_id;
   bool draining = false;
+  std::set<std::string> relocated_job_ids;  // The stopped jobs that no longer delay its drain.
   bool was_told_to_exit = false;
   std::optional<proto::DrainResult> drain_result;
 

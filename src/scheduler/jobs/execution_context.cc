@@ -58,14 +58,4 @@ void ExecutionContext::set_phase(proto::Phase phase) {
   context.update_job(job, std::move(record));
 }
 
-proto::MapTask ExecutionContext::create_map_task(const proto::Split& split,
-                                                 partition::Extents extents) const {
-  proto::MapTask task;
-  *task.mutable_extents() = std::move(extents);
-  task.set_record_terminator(job.request().input_options().record_terminator());
-  task.set_split_id(split.id());
-  task.set_run_record_count(split.run_record_count());
-  return task;
-}
-
 }  // namespace rangesort::scheduler

@@ -28,7 +28,6 @@ struct ExecutionContext {
   bool is_map_attempt(const proto::Attempt& identity) const {
     return identity.job_id() == job.job_id() && identity.kind() == proto::MAP_TASK;
   }
-  proto::MapTask create_map_task(const proto::Split& split, partition::Extents extents) const;
 
   Context& context;
   Cluster& cluster;

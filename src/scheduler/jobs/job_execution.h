@@ -65,6 +65,7 @@ class JobExecution {
   void handle_range_accepted(uint32_t range_index);
 
   size_t count_runs_on(WorkerIndex index);
+  bool is_tracking_runs() const { return maps_.has_value(); }
   // Whether a draining worker must stay.
   bool needs_worker(const Worker& worker) const;
   // Fills progress, estimated finish time and blocked_reason.

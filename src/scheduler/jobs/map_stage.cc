@@ -2,20 +2,16 @@
 
 #include <algorithm>
 
-#include "partition/identity_hash.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/input_reconciliation.h"
+#include "scheduler/jobs/map_messages.h"
 #include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
 namespace {
 
 using Failure = proto::TaskFailure;
-
-// Below this multiple of the input, scratch must also have space for reruns and for uneven
-// placement, so maps compress even where that costs time.
-constexpr uint64_t kScratchHeadroomFactor = 2;
 
 // Bounds the number of runs into which a shortage divides one of the full size.
 constexpr uint64_t kMaxRunDivisor = 32;
@@ -61,7 +57,7 @@ MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failur
       catalog_(job, runs_),
       tasks_(job.context, job.cluster, catalog_.get_split_count(), create_policy()),
       task_states_(catalog_.get_split_count()),
-      context_message_(create_context(/*requests_inventory=*/true)),
+      context_message_(create_context_message(job.job, /*requests_inventory=*/true)),
       are_runs_required_(job.job.phase() != proto::COMMIT) {
   if (proto::is_sealed(job.job)) runs_.set_ranks(partition::rank_runs(job.job));
   for (const Worker& worker : job.cluster.workers.get_workers()) {
@@ -118,22 +114,9 @@ TaskSet::Policy MapStage::create_policy() {
               }};
 }
 
-std::shared_ptr<const proto::CoordinatorMessage> MapStage::create_context(
-    bool requests_inventory) const {
-  const proto::JobRecord& job = job_.job;
-  auto message = std::make_shared<proto::CoordinatorMessage>();
-  proto::JobContext& context = *message->mutable_job_context();
-  context.set_run_set_id(job.run_set_id());
-  context.set_key(job.request().key());
-  context.set_record_size(job.request().record_size());
-  context.set_requests_inventory(requests_inventory);
-  if (job.has_partitioning()) *context.mutable_partitioning() = job.partitioning();
-  return message;
-}
-
 void MapStage::send_cuts() {
-  context_message_ = create_context(/*requests_inventory=*/true);
-  const auto message = create_context(/*requests_inventory=*/false);
+  context_message_ = create_context_message(job_.job, /*requests_inventory=*/true);
+  const auto message = create_context_message(job_.job, /*requests_inventory=*/false);
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (worker.is_connected()) job_.context.add_effect(SendMessage{worker.session_id, message});
   }
@@ -141,7 +124,7 @@ void MapStage::send_cuts() {
 
 uint64_t MapStage::compute_task_hash(uint32_t index) const {
   const RunCatalog::Entry& entry = catalog_.get_entry(index);
-  return partition::IdentityHash(entry.split.id()).add_values({entry.version_hash}).get_hash();
+  return compute_map_hash(entry.split.id(), entry.version_hash);
 }
 
 std::optional<uint32_t> MapStage::find_task(const proto::Attempt& identity) const {
@@ -154,7 +137,7 @@ void MapStage::fill_task(proto::Task& task) const {
   const RunCatalog::Entry& entry = catalog_.get_entry(index);
   task.mutable_attempt()->set_task_hash(compute_task_hash(index));
   proto::MapTask& map = *task.mutable_map();
-  map = job_.create_map_task(entry.split, catalog_.get_extents(index));
+  map = create_map_task(job_.job, entry.split, catalog_.get_extents(index));
   map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
   map.set_needs_compression(needs_compression_);
@@ -241,9 +224,7 @@ void MapStage::record_insufficient_scratch(WorkerIndex index) {
 }
 
 void MapStage::update_compression() {
-  const proto::JobRecord& job = job_.job;
-  needs_compression_ = sum_scratch_bytes(job_.context, job_.cluster, job) <
-                       kScratchHeadroomFactor * job.input_bytes();
+  needs_compression_ = needs_run_compression(job_.context, job_.cluster, job_.job);
 }
 
 void MapStage::handle_tick() {

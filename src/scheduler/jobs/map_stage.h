@@ -77,7 +77,6 @@ class MapStage final : public Stage {
   };
 
   TaskSet::Policy create_policy();
-  std::shared_ptr<const proto::CoordinatorMessage> create_context(bool requests_inventory) const;
   void fill_task(proto::Task& task) const;
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;

@@ -4,6 +4,7 @@
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/map_messages.h"
 #include "sort/extent_digester.h"
 
 namespace rangesort::scheduler {
@@ -107,7 +108,8 @@ TaskSet::Policy VersionComparison::create_policy() {
           .fill_task =
               [this](proto::Task& task) {
                 const Comparison& comparison = comparisons_[task.attempt().index()];
-                *task.mutable_map() = job_.create_map_task(*comparison.split, comparison.extents);
+                *task.mutable_map() =
+                    create_map_task(job_.job, *comparison.split, comparison.extents);
                 task.mutable_map()->set_writes_no_runs(true);
                 task.mutable_map()->set_is_second_read(is_second_read_);
               },

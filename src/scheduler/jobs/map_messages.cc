@@ -1,0 +1,46 @@
+#include "scheduler/jobs/map_messages.h"
+
+#include "partition/identity_hash.h"
+#include "scheduler/jobs/plan_stage.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+// Below this multiple of the input, scratch must also have space for reruns and for uneven
+// placement, so maps compress even where that costs time.
+constexpr uint64_t kScratchHeadroomFactor = 2;
+
+}  // namespace
+
+std::shared_ptr<const proto::CoordinatorMessage> create_context_message(const proto::JobRecord& job,
+                                                                        bool requests_inventory) {
+  auto message = std::make_shared<proto::CoordinatorMessage>();
+  proto::JobContext& context = *message->mutable_job_context();
+  context.set_run_set_id(job.run_set_id());
+  context.set_key(job.request().key());
+  context.set_record_size(job.request().record_size());
+  context.set_requests_inventory(requests_inventory);
+  if (job.has_partitioning()) *context.mutable_partitioning() = job.partitioning();
+  return message;
+}
+
+proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& split,
+                               partition::Extents extents) {
+  proto::MapTask task;
+  *task.mutable_extents() = std::move(extents);
+  task.set_record_terminator(job.request().input_options().record_terminator());
+  task.set_split_id(split.id());
+  task.set_run_record_count(split.run_record_count());
+  return task;
+}
+
+uint64_t compute_map_hash(uint64_t split_id, uint64_t version_hash) {
+  return partition::IdentityHash(split_id).add_values({version_hash}).get_hash();
+}
+
+bool needs_run_compression(const Context& context, const Cluster& cluster,
+                           const proto::JobRecord& job) {
+  return sum_scratch_bytes(context, cluster, job) < kScratchHeadroomFactor * job.input_bytes();
+}
+
+}  // namespace rangesort::scheduler

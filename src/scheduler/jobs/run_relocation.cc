@@ -1,0 +1,144 @@
+#include "scheduler/jobs/run_relocation.h"
+
+#include <algorithm>
+
+#include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
+#include "scheduler/jobs/map_messages.h"
+#include "scheduler/jobs/plan_stage.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+bool has_target_worker(const Cluster& cluster, const proto::JobRecord& job) {
+  return cluster.workers.is_awaiting_workers() ||
+         std::ranges::any_of(cluster.workers.get_workers(), [&](const Worker& worker) {
+           return is_usable_worker(cluster, worker) && has_memory_for_plan(worker, job.plan());
+         });
+}
+
+}  // namespace
+
+bool needs_relocation(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker) {
+  return !job.released() && job.has_plan() && job.has_partitioning() &&
+         job.phase() != proto::COMMIT && !job.mapped_splits().empty() &&
+         worker.run_set_ids.contains(job.run_set_id()) &&
+         !worker.relocated_job_ids.contains(job.job_id()) && has_target_worker(cluster, job);
+}
+
+RunRelocation::RunRelocation(Context& context, Cluster& cluster, const proto::JobRecord& job)
+    : context_(context),
+      cluster_(cluster),
+      job_id_(job.job_id()),
+      run_set_id_(job.run_set_id()),
+      context_message_(create_context_message(job, /*requests_inventory=*/true)) {
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (worker.is_connected()) handle_worker_joined(cluster.workers.get_worker(worker.index));
+  }
+}
+
+void RunRelocation::handle_worker_joined(Worker& worker) {
+  context_.add_effect(SendMessage{worker.session_id, context_message_});
+  if (!worker.run_set_ids.insert(run_set_id_).second) {
+    inventory_deadlines_[worker.index] = context_.get_now() + kPolicy.inventory_timeout;
+  }
+}
+
+void RunRelocation::handle_inventory(const Worker& worker, const proto::RunInventory& inventory) {
+  if (tasks_ || inventory.run_set_id() != run_set_id_) return;
+  inventory_deadlines_.erase(worker.index);
+  for (const proto::StoredRun& run : inventory.runs()) {
+    run_names_by_worker_[worker.index].push_back(run.name());
+  }
+}
+
+void RunRelocation::create_tasks(const proto::JobRecord& job) {
+  std::set<RunName> missing_names;
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (!worker.draining || !cluster_.is_responsive(worker.index)) continue;
+    holder_indexes_.insert(worker.index);
+    const std::vector<RunName>& names = run_names_by_worker_[worker.index];
+    missing_names.insert(names.begin(), names.end());
+  }
+  for (const auto& [index, names] : std::exchange(run_names_by_worker_, {})) {
+    const Worker& worker = cluster_.workers.get_worker(index);
+    if (!worker.is_connected() || worker.draining) continue;
+    for (const RunName name : names) missing_names.erase(name);
+  }
+  const proto::PinnedInputs inputs(job);
+  const bool needs_compression = needs_run_compression(context_, cluster_, job);
+  for (const proto::Split& split : job.splits()) {
+    const auto result = job.mapped_splits().find(split.id());
+    if (result == job.mapped_splits().end()) continue;
+    proto::MapTask map = create_map_task(job, split, partition::get_split_extents(inputs, split));
+    map.set_version_hash(partition::compute_version_hash(split, map.extents()));
+    map.set_ignores_versions(proto::is_sealed(job));
+    if (!map.ignores_versions() && map.version_hash() != result->second.version_hash()) continue;
+    map.set_needs_compression(needs_compression);
+    for (const proto::RunSummary& run : result->second.runs()) {
+      if (!missing_names.contains(run.name())) map.add_skipped_run_names(run.name());
+    }
+    if (map.skipped_run_names_size() < result->second.runs_size()) maps_.push_back(std::move(map));
+  }
+  tasks_.emplace(context_, cluster_, maps_.size(),
+                 TaskSet::Policy{.job_id = job_id_,
+                                 .kind = proto::MAP_TASK,
+                                 .memory = {job.plan().slot_bytes()},
+                                 .fill_task =
+                                     [this](proto::Task& task) {
+                                       const proto::MapTask& map = maps_[task.attempt().index()];
+                                       task.mutable_attempt()->set_task_hash(
+                                           compute_map_hash(map.split_id(), map.version_hash()));
+                                       *task.mutable_map() = map;
+                                     },
+                                 .rate_worker =
+                                     [plan = job.plan()](const Worker& worker, uint32_t /*index*/) {
+                                       return has_memory_for_plan(worker, plan) ? Rating::kPreferred
+                                                                                : Rating::kUnable;
+                                     },
+                                 .try_charge_budget = [](uint32_t, bool) { return false; }});
+  for (uint32_t index = 0; index < maps_.size(); ++index) tasks_->set_need(index, Need::kRequired);
+}
+
+void RunRelocation::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result) {
+  if (!tasks_ || !tasks_->owns_attempt(attempt)) return;
+  if (result == nullptr) return tasks_->handle_loss(attempt);
+  if (result->has_failure()) {
+    last_error_ = result->failure().message();
+    if (!tasks_->handle_failure(attempt, result->failure())) return;
+  } else {
+    tasks_->handle_success(attempt);
+    ++success_count_;
+  }
+  tasks_->set_need(attempt.identity.index(), Need::kNone);
+}
+
+bool RunRelocation::try_finish(const proto::JobRecord& job) {
+  const Instant now = context_.get_now();
+  if (!tasks_) {
+    if (cluster_.workers.is_awaiting_workers() ||
+        std::ranges::any_of(inventory_deadlines_,
+                            [&](const auto& entry) { return now < entry.second; })) {
+      return false;
+    }
+    create_tasks(job);
+  }
+  if (tasks_->get_required_count() > 0 && has_target_worker(cluster_, job) &&
+      now - tasks_->get_progress_time() < kPolicy.hang_timeout) {
+    tasks_->assign_tasks();
+    return false;
+  }
+  if (!maps_.empty()) {
+    const bool has_error = success_count_ < maps_.size() && !last_error_.empty();
+    context_.record_event(
+        job, "runs_relocated",
+        fmt::format("map_count={} failed_count={}{}", maps_.size(), maps_.size() - success_count_,
+                    has_error ? ": " + last_error_ : ""));
+  }
+  for (const WorkerIndex index : holder_indexes_) {
+    cluster_.workers.get_worker(index).relocated_job_ids.insert(job_id_);
+  }
+  return true;
+}
+
+}  // namespace rangesort::scheduler

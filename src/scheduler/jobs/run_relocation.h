@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "scheduler/jobs/run_table.h"
+#include "scheduler/tasks/task_set.h"
+
+namespace rangesort::scheduler {
+
+// Whether the draining `worker` may hold runs that the job will need, and that another worker can
+// recompute.
+bool needs_relocation(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker);
+
+// Recomputes the runs of a prepared or failed job that only draining workers hold. It logs nothing
+// but an event, so the job keeps its state, counters and expiry, and finds the new copies in its
+// next inventories. A run whose map fails on all workers is given up.
+// Requires: no job is running, since a worker has one active run set.
+class RunRelocation {
+ public:
+  RunRelocation(Context& context, Cluster& cluster, const proto::JobRecord& job);
+
+  const std::string& get_job_id() const { return job_id_; }
+  // Call right before this object is destroyed, if an execution of the job continues its maps.
+  AttemptTable::AttemptList take_attempts() {
+    return tasks_ ? tasks_->take_attempts() : AttemptTable::AttemptList();
+  }
+
+  void handle_tick() {
+    if (tasks_) tasks_->handle_tick();
+  }
+  void handle_health_changed(WorkerIndex index) {
+    if (tasks_) tasks_->handle_health_changed(index);
+  }
+  void handle_worker_joined(Worker& worker);
+  void handle_inventory(const Worker& worker, const proto::RunInventory& inventory);
+  // `result` is null if the session ended.
+  void handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result);
+  // Starts the maps. Returns true, and releases the holders, once nothing is left to wait for.
+  // Requires: the job is still stopped.
+  bool try_finish(const proto::JobRecord& job);
+
+ private:
+  void create_tasks(const proto::JobRecord& job);
+
+  Context& context_;
+  Cluster& cluster_;
+  const std::string job_id_;
+  const uint64_t run_set_id_;
+  std::set<WorkerIndex> holder_indexes_;  // Those that were draining when the inventories ended.
+  const std::shared_ptr<const proto::CoordinatorMessage> context_message_;
+  std::map<WorkerIndex, Instant> inventory_deadlines_;
+  std::map<WorkerIndex, std::vector<RunName>> run_names_by_worker_;
+  std::vector<proto::MapTask> maps_;
+  std::optional<TaskSet> tasks_;  // Once the inventories have arrived.
+  size_t success_count_ = 0;
+  std::string last_error_;
+};
+
+}  // namespace rangesort::scheduler
