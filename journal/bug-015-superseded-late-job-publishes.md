@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again. On POSIX, a leader paused in the commit of a late job whose night is deleted can publish it after `wait` or `cancel` reported its end, if its successor's cleanup is slow or fails; end the old leader, and delete that output. On S3, after a takeover in the commit, an empty output whose manifest was moved and whose URL was reused loses its input list; copy the whole output before you move its manifest. A late job there ends with `commit_unknown` if its night's manifest is absent at the takeover and returns during an outage; repeat the command.
+Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -37,9 +37,8 @@ The model tester "core2" found two more faults (finds 1, 7, 8 and 10):
   publication now starts within 2 s of a check, or the check is repeated. After a repetition, the
   next wait may be twice as long as the last, so that a slow log cannot prevent the commit. A change
   during the publication itself, which on S3 retries for 30 s, is still not seen.
-- An old leader published a job whose decision its successor had withdrawn. On POSIX, the staging
-  directory is now deleted before the failure is reported, which stops that leader; if it was faster,
-  the cleanup finds its manifest, and the job succeeds. A repeat starts a new job.
+- An old leader published a job whose decision its successor had withdrawn. The check now stops
+  that leader before the withdrawal (bug 39); if it was faster, the job succeeds. A repeat starts a new job.
 
 On S3, two forms of the withdrawal failed:
 
@@ -77,27 +76,21 @@ again, because it is part of the published manifest (find 6). That is open: a re
 to wait for the excluded manifest, and was not attempted. The expected failure is
 `test_exclusion_that_was_briefly_unreadable_leaves_no_warning`.
 
-## Still open
+The model tester "commit4" found three more faults after a takeover within the commit:
 
-The model tester "commit4" found these in 266a518, 4da8309, cae0555 and 0969eed. Each needs a takeover
-within the commit. No repair was attempted.
+- Find 2, a regression against 1.2. On POSIX only the cleanup stopped an old leader, so a slow or failed
+  unlink let it publish after `wait` or `cancel`. POSIX now has the stop of bug 39.
+- Find 3, also in 1.2. On S3, a decision without ranges logs no file, so after its withdrawal the cleanup
+  deleted the input list of a moved manifest. A repeat of any such job did the same. A withdrawal that may
+  follow a publication now sets `retains_metadata`, an optional field of the job's record, and cleanup
+  then keeps all its input lists and checksum files.
+- Find 7. A stop that failed halfway had deleted `.unfinished`, which refused the next publication. Each
+  check now creates the permit that its publication needs, and `.unfinished` stays.
 
-- Find 2, a regression against 1.2, which succeeds with a warning. On POSIX, the leader is paused before
-  its rename, and the successor's unlink is slow or fails (both by fault points). `wait` exits 1, after
-  EIO `cancel` exits 0, and then the whole output appears. `stop_publishers` does nothing on POSIX, and
-  the decision is withdrawn before the cleanup, so the deletion does not always precede the report.
-- Find 3, also in 1.2. On S3, a job without ranges is published, and its leader dies before it logs
-  that. The manifest is moved, the URL reused, and the job cancelled. Cleanup deletes the input list, so
-  the restored manifest fails `verify`. A decision without ranges logs no hash, and another job's
-  manifest withdraws it.
-- Find 7, by reading new in 266a518. On S3, the excluded manifest is absent at the takeover, and returns
-  while the abort gets status 503 for 36 s. The job ends with `commit_unknown`; a repeat succeeds.
-  `stop_publishers` has deleted `.unfinished`, which only the preparation of the output creates again.
-
-`tests/known_bugs/test_known_commit_takeover.py` has expected failures for find 2 with EIO
-(`test_paused_leader_does_not_publish_after_a_failed_cleanup`) and find 3
-(`test_cleanup_keeps_the_input_list_of_a_moved_empty_output`). The slow unlink of find 2 has no test.
-Nor has find 7, which must outlast the 30 s of retries.
+In `tests/faults/test_commit_takeover.py`, `test_paused_leader_does_not_publish_after_a_failed_cleanup` found the job
+published, and both cases of `test_cleanup_keeps_the_input_list_of_a_moved_empty_output` failed in `verify`.
+`test_decision_is_published_if_its_night_returns_during_the_stop` has find 7 without its 30 s of retries, and so
+fails on the earlier code for bug 187. The scripts of all three finds pass.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a paused leader or a delayed request can still publish a failed or cancelled job after a takeover in its commit: if it failed with `output_exists` and the other manifest is deleted, if two replaced leaders resume, or if the state was restored from before the commit. End replaced leaders and `cancel` the job before you delete a manifest, and delete an output that appears afterwards.
+Known issue: On S3, a manifest request that is still on its way can publish a failed or cancelled job if the log cannot show it or it cannot be aborted: the state was restored from before the commit and the unfinished output is deleted or the store refuses the abort, or release 1.2 or earlier sent it and the job failed with `output_exists`. Wait until the store has answered or dropped all requests of stopped coordinators before a restore or an upgrade, and delete an output that appears afterwards.
 
 Found by the model tester "leads" (find 5), on 2b3457f.
 
@@ -24,13 +24,32 @@ existed. That stopped a paused leader, but no PUT that was already on its way: t
 equals the first publication into an empty prefix.
 
 The manifest is now a multipart upload of one part, which can be aborted. A publisher writes a marker
-into the staging directory, creates the upload, checks that `.unfinished` and the first range exist and
+into the staging directory, creates the upload, checks that its permit and the first range exist and
 the manifest does not, and completes the upload with `If-None-Match`. Cleanup aborts the manifest's uploads if it finds
-such a marker. To withdraw a decision (bug 15), the check deletes `.unfinished`, aborts them, and
-reads the manifest last. A publisher thus fails its check, or its upload is aborted, or its manifest is found.
+such a marker.
 
-At first `.unfinished` replaced the first range, but a successor creates it again (model tester
-"commit3", find 1; `test_paused_leader_publishes_no_deleted_ranges_beside_a_new_marker`).
+One rule covers both storages: a decision is withdrawn only after its publishers are stopped. Each leader
+creates its permit before it logs a decision, so a successor finds the permit of every leader that may
+publish. `stop_publishers` deletes the permits, then aborts the uploads or renames the assembly
+directories, and the manifest is read last. A publisher thus fails its check, or loses its upload or
+assembly, or its manifest is found. A failed stop keeps the decision, as `commit_unknown`. A stale leader
+can create its own permit again, but can log no decision to use it. On S3 each attempt of the permit's
+PUT has other content, and the publisher compares the ETag, so a delayed attempt restores nothing.
+A live leader whose permit a stale one has deleted repeats its check, which creates another.
+
+Earlier forms used `.unfinished` as the permit of all leaders, and stopped publishers only on S3 and only for
+a replaced exclusion (bug 15). The model testers "commit3" and "commit4" broke them:
+
+- A successor creates `.unfinished` again after a user has deleted the ranges (commit3, find 1;
+  `test_paused_leader_publishes_no_deleted_ranges_beside_a_new_marker`), and so does a second stale
+  leader after the withdrawal (commit4, find 5).
+- Another job's manifest withdrew the decision without a stop. Once the user deleted that manifest, the
+  job was published, even after `cancel` (commit4, finds 1a to 1d). POSIX had the same fault.
+- A state from before the decision has none to withdraw, so a failure left the upload (commit4, find 8).
+  A job that finds the input list of an unlogged publication now stops its publishers first.
+
+A marker of each withdrawal was rejected: it would have to outlive the cleanup. So was a stop at every
+takeover, which costs each job's start three listings and discards a publication that is about to succeed.
 
 After a restore of the state, cleanup kept the upload's marker with the files of the unlogged
 publication, and so aborted nothing (find 6; `test_cancellation_after_a_restore_aborts_the_upload`).
@@ -42,52 +61,41 @@ On MinIO of January 2025 with four drives, each of 150 races of four completions
 150 races with an abort no object appeared after the abort's reply. The abort won only one of those.
 Amazon S3 is not tested.
 
-Not stopped are a PUT of an earlier release, an upload that the store does not list, and a publisher
-that resumes just after a second replaced leader has created `.unfinished` again. A delayed or repeated
-request can leave an empty upload, or its marker.
+A delayed or repeated request can leave an empty upload, its marker, or a permit.
 
 Rejected: the publisher deletes its manifest if it finds the ranges gone afterwards. A delayed PUT may
 have no publisher left, and a stale DELETE could remove a later job's manifest, which is worse.
 
 ## Still open
 
-The model tester "commit4" found these in 266a518, 4da8309, cae0555 and 0969eed. No repair was attempted.
-
-- Find 1. Another job publishes the URL during the takeover, the successor fails the job with
-  `output_exists`, and the user deletes that manifest. This withdrawal does not call `stop_publishers`,
-  and the delayed cleanup discards its result. The job is then published in four ways:
-  - a: the paused leader resumes, and the job stays `failed`. Also in 1.2.
-  - b: it resumes during `cancel`, between the cleanup's listing and the deletion of `.unfinished`. By
-    reading, this is a regression of 266a518, which removed `stop_publishers` from the cleanup; 1.2
-    publishes without that timing too.
-  - c: the abort gets status 503, `cancel` exits 0, and the delayed request arrives.
-  - d: the unfinished output was deleted with the upload's marker, so `cancel` aborts nothing, and the
-    delayed request lists absent files. Also in 1.2.
-- Find 5. One leader is paused in the publication of a superseded job, and a second while it prepares
-  the output. A third withdraws the decision, and the job is cancelled. The second then creates
-  `.unfinished` again, which is not fenced, and the first publishes the retained ranges.
-- Find 8, also in 1.2. The request is delayed, a state from before the decision is restored, and the
-  excluded night is deleted. `wait` exits 1 with `input_unreadable`, and then the output appears. Without
-  a logged decision nothing calls `stop_publishers`; only `cancel` aborts the upload.
-
-`tests/known_bugs/test_known_commit_takeover.py` has expected failures for find 1a
-(`test_paused_leader_does_not_publish_after_output_exists`), find 1d
-(`test_cancellation_after_output_exists_aborts_an_upload_without_marker`), find 5
-(`test_two_paused_leaders_do_not_publish_a_cancelled_job`) and find 8
-(`test_failure_after_a_restore_aborts_the_upload`). Finds 1b and 1c have no test.
+- After a restore, only the staged input list shows that a publication began. If a user has deleted it,
+  nothing is aborted; if the store refuses the abort, no decision exists that would refuse `cancel`.
+  Aborting at the start of every job would cover only the first case, and would make every job depend
+  on `s3:ListBucketMultipartUploads`, so it was not built. The expected failure is
+  `test_cancellation_after_a_restore_aborts_an_upload_without_marker`.
+- A PUT of release 1.2 or earlier cannot be aborted, so no fix exists but to refuse `cancel` for ever. The
+  same holds for an upload that the store does not list.
 
 ## Cost
 
-On S3, a commit has six more requests than in 1.2, and its last one is no longer sent twice after
+On S3, a commit has eight more requests than in 1.2 (two for the permit), and its last one is no longer sent twice after
 0.5 s. A coordinator's first job in a bucket has six more for the probe. A store that ignores the
 condition of a completion is refused as an output. The bucket's event for the manifest is
-`CompleteMultipartUpload` instead of `Put`.
+`CompleteMultipartUpload` instead of `Put`. On POSIX, the permit is one empty file for each leader.
+A job that finds another manifest, or an unlogged publication, takes three more listings.
 
 ## Tests
 
 `test_old_leader_writes_no_manifest_into_a_deleted_output` found the manifest before the first fix, and
 `test_delayed_request_writes_no_manifest_into_a_deleted_output` before the second. The other tests in
 `tests/faults/test_manifest_upload.py` cover an aborted upload and the probe.
+
+`tests/faults/test_commit_takeover.py` covers commit4's finds. Before the permits, these found the job published:
+`test_paused_leader_does_not_publish_after_output_exists` (both storages),
+`test_cancellation_after_output_exists_aborts_an_upload_without_marker`,
+`test_two_paused_leaders_do_not_publish_a_cancelled_job` and `test_failure_after_a_restore_aborts_the_upload`.
+The tests with `permit` in their names, and `test_decision_stays_until_its_publishers_are_stopped`, cover the new
+mechanism. The scripts of all eight finds pass.
 
 The original scripts of this bug and of bug 6 wait for a PUT of the manifest, so three of their forms
 now stop in their set-up. With the completion in its place, all pass.

@@ -1,8 +1,6 @@
 # Bug 187: a gateway's page with status 200 confirms a file of the commit
 
-State: partly fixed
-
-Known issue: If a gateway answers the abort of a manifest's upload with status 200 and plain text after a takeover, and the unfinished output was deleted, a delayed request can write the manifest of a cancelled job. Delete that manifest, and let the gateway report an outage with status 503.
+State: fixed
 
 Found by the model tester "clients3" (find 2), on 6491d93. Release 1.2 has it too.
 
@@ -24,16 +22,14 @@ The model tester "paths3" (find 1) showed that the first version also required a
 
 Its find 4 was a page with status 206, 202 or 204. The rule now covers every status of success; the test's cases with 206 failed before.
 
-## Still open
-
-The model tester "commit4" (find 6) answered one `AbortMultipartUpload` of a superseded job with status 200 and `text/plain`, after its unfinished output was deleted. A manifest appeared after `cancel`. `S3Client` accepts any success without HTML for a DELETE, and `abort_uploads` does not list the uploads again. The abort is new since 1.2. No repair was attempted.
-
-The expected failure is `test_plain_text_reply_of_a_gateway_confirms_no_abort`.
+The model tester "commit4" (find 6) answered an `AbortMultipartUpload` with status 200 and `text/plain`, and a manifest appeared after `cancel`. No reply to a DELETE is sure to be the store's, but a listing is. The uploads and the permits (bug 39) are therefore listed again, and one that remains counts as an outage.
 
 ## Cost
 
-No further request. On a store without request ids, an input object of type `text/html` counts as unavailable.
+One more listing after an upload or a permit of a stopped publisher is deleted. On a store without request ids, an input object of type `text/html` counts as unavailable.
 
 ## Tests
 
 In `tests/integration/test_s3_clients.py`, all cases of `test_page_of_a_gateway_confirms_no_file_of_the_commit` and `test_page_of_a_gateway_in_place_of_a_file_is_retried` fail on 6491d93. The original script passes. The store of `test_store_that_ignores_conditions_is_refused` now confirms its PUT with an ETag, as a real one does.
+
+`test_plain_text_reply_of_a_gateway_confirms_no_abort` found the cancelled job published before the second listing. The script of that find passes.

@@ -117,27 +117,25 @@ bool lists_accepted_files(const output::Manifest& manifest, const proto::JobReco
   });
 }
 
-// On a store, a delayed request can create the manifest after a user has deleted the ranges.
-Result<bool> has_listed_ranges(storage::OutputStorage& storage, const proto::JobRecord& job) {
-  if (!proto::is_published_in_place(job)) return true;
-  RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
-  return std::ranges::all_of(job.accepted_files(), [&](const auto& entry) {
-    return std::ranges::binary_search(files, entry.second.url(), {}, &storage::FileInfo::url);
-  });
+std::vector<std::string> list_file_urls(const std::string& output_url,
+                                        const output::Manifest& manifest) {
+  std::vector<std::string> urls = {storage::join_url(output_url, manifest.input_list_path)};
+  for (const output::ManifestRange& range : manifest.ranges) {
+    urls.push_back(storage::join_url(output_url, range.path));
+  }
+  for (const output::ChecksumFile& file : manifest.checksum_files) {
+    urls.push_back(storage::join_url(output_url, file.path));
+  }
+  return urls;
 }
 
-// Returns the job that the output's manifest describes, unless one of its ranges is absent.
-Result<std::optional<proto::JobRecord>> read_complete_job(storage::OutputStorage& storage,
-                                                          const std::string& output_url) {
-  RS_ASSIGN_OR_RETURN(auto published, output::read_published_job(storage, output_url));
-  if (!published) return published;
+// On a store, a delayed request can create the manifest after a user has deleted its files.
+Result<bool> has_listed_files(storage::OutputStorage& storage, const std::string& output_url,
+                              const output::Manifest& manifest) {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files, storage.list_files(output_url));
-  for (const auto& [index, file] : published->accepted_files()) {
-    if (!std::ranges::binary_search(files, file.url(), {}, &storage::FileInfo::url)) {
-      return std::nullopt;
-    }
-  }
-  return published;
+  return std::ranges::all_of(list_file_urls(output_url, manifest), [&](const std::string& url) {
+    return std::ranges::binary_search(files, url, {}, &storage::FileInfo::url);
+  });
 }
 
 // Returns whether `manifest` is the result of `job`, and if so makes the output durable. A job
@@ -150,11 +148,15 @@ OutputResult confirm_manifest(storage::OutputStorage& storage, const proto::JobR
   // A job that is released has no accepted files any more.
   if (job.has_commit_decided() && proto::is_unfinished(job.state())) {
     if (!lists_accepted_files(manifest, job)) return result;
-    const Result<bool> is_complete = has_listed_ranges(storage, job);
+    const Result<bool> is_complete =
+        proto::is_published_in_place(job) ? has_listed_files(storage, output_url, manifest) : true;
     if (!is_complete.ok()) return make_unknown_result(is_complete.status());
     if (!*is_complete) return result;
   } else if (job.state() != proto::SUCCEEDED) {
-    Result<std::optional<proto::JobRecord>> published = read_complete_job(storage, output_url);
+    const Result<bool> is_complete = has_listed_files(storage, output_url, manifest);
+    if (!is_complete.ok()) return {.status = is_complete.status()};
+    if (!*is_complete) return result;
+    auto published = output::read_published_job(storage, output_url);
     if (!published.ok()) return {.status = published.status()};
     if (!*published || (*published)->job_id() != job.job_id()) return result;
     result.published_job = *std::move(published);
@@ -252,6 +254,21 @@ OutputResult check_output_or_manifest(storage::OutputStorage& storage,
   return *manifest ? confirm_manifest(storage, job, **manifest) : check;
 }
 
+// The permit comes first, so that a stale leader leaves none in an output that is finished.
+OutputResult check_with_permit(storage::OutputStorage& storage, const proto::JobRecord& job,
+                               const std::string& epoch_id) {
+  const Result<std::optional<storage::FileInfo>> permit =
+      storage.create_permit(job.staging_url(), epoch_id);
+  OutputResult check = check_output_or_manifest(storage, job);
+  if (!permit.ok()) return is_publishable(check) ? OutputResult{.status = permit.status()} : check;
+  if (is_publishable(check)) {
+    check.permit = *permit;
+  } else if (*permit && check.status.ok()) {
+    storage.delete_file((*permit)->url).IgnoreError();
+  }
+  return check;
+}
+
 OutputResult publish_output(storage::OutputStorage& storage,
                             const scheduler::OutputOperation& operation,
                             const std::string& epoch_id, int64_t now_unix_ms) {
@@ -260,9 +277,12 @@ OutputResult publish_output(storage::OutputStorage& storage,
       output::make_publish_request(storage, job, epoch_id, now_unix_ms);
   if (!request.ok()) return {.status = request.status()};
   request->listing_expiry_time = operation.listing_expiry_time;
+  request->permit = operation.permit;
   Status status = storage.publish(*request);
   if (status.ok()) return {.manifest = ManifestState::kPublished};
   OutputResult result = check_output_or_manifest(storage, job);
+  // A stale leader may have stopped this publisher. The next check creates another permit.
+  if (is_publishable(result) && absl::IsNotFound(status)) return make_unknown_result(status);
   // A request with an unknown outcome may still be applied, so only a manifest settles it.
   if (is_publishable(result) ||
       (absl::IsUnavailable(status) && result.manifest != ManifestState::kPublished)) {
@@ -293,21 +313,18 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto:
   if (!unlogged.ok()) return {.status = unlogged.status()};
   retained_hashes.insert(unlogged->url_hashes().begin(), unlogged->url_hashes().end());
   if (manifest) {
-    const auto retain_file = [&](const std::string& path) {
-      retained_hashes.insert(
-          proto::hash_committed_url(storage::join_url(job.request().output_url(), path)));
-    };
-    retain_file(manifest->input_list_path);
-    for (const output::ManifestRange& range : manifest->ranges) retain_file(range.path);
-    for (const output::ChecksumFile& file : manifest->checksum_files) retain_file(file.path);
+    for (const std::string& url : list_file_urls(job.request().output_url(), *manifest)) {
+      retained_hashes.insert(proto::hash_committed_url(url));
+    }
   }
   if (keeps_unfinished_marker && !manifest) {
     retained_hashes.insert(proto::hash_committed_url(
         storage::join_url(job.staging_url(), storage::kUnfinishedMarkerName)));
   }
   // Each commit decision may write its own metadata files; only the manifest names the valid ones.
-  const bool retains_metadata = is_committed && proto::is_published_in_place(job) &&
-                                result.manifest != ManifestState::kPublished;
+  const bool retains_metadata =
+      job.retains_metadata() || (is_committed && proto::is_published_in_place(job) &&
+                                 result.manifest != ManifestState::kPublished);
   result.status = storage.delete_staging(job.staging_url(), [&](const std::string& url) {
     return retained_hashes.contains(proto::hash_committed_url(url)) ||
            (retains_metadata && storage::get_base_name(url).starts_with('_'));
@@ -315,17 +332,24 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto:
   return result;
 }
 
-}  // namespace
+// Returns `result` once no earlier publisher of the job can succeed, unless one was faster.
+OutputResult stop_publishers(storage::OutputStorage& storage, const proto::JobRecord& job,
+                             OutputResult result) {
+  if (Status status = storage.stop_publishers(job.staging_url()); !status.ok()) {
+    return {.status = std::move(status)};
+  }
+  const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
+  if (!manifest.ok()) return {.status = manifest.status()};
+  return *manifest ? confirm_manifest(storage, job, **manifest) : std::move(result);
+}
 
-OutputResult execute_output_operation(storage::OutputStorage& storage,
-                                      const scheduler::OutputOperation& operation,
-                                      const std::string& epoch_id, int64_t now_unix_ms) {
+OutputResult apply_operation(storage::OutputStorage& storage,
+                             const scheduler::OutputOperation& operation,
+                             const std::string& epoch_id, int64_t now_unix_ms) {
   const proto::JobRecord& job = operation.job;
   if (operation.kind == Kind::kListInput) return list_input(job);
-  if (operation.kind == Kind::kPrepare && job.commit_decided() && job.phase() != proto::COMMIT) {
-    // Retaining every file deletes only the directories in which publishers assemble the output.
-    const Status status = storage.delete_staging(
-        job.staging_url(), [&](const std::string& url) { return url != job.staging_url(); });
+  if (operation.kind == Kind::kPrepare && scheduler::has_lost_decided_range(job)) {
+    const Status status = storage.stop_publishers(job.staging_url());
     if (!status.ok()) return {.status = status};
   }
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
@@ -344,8 +368,22 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
     for (const std::string& url : operation.discarded_urls) storage.delete_file(url).IgnoreError();
     return prepare_staging(storage, job);
   }
-  if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);
+  if (operation.kind == Kind::kCheck) return check_with_permit(storage, job, epoch_id);
   return publish_output(storage, operation, epoch_id, now_unix_ms);
+}
+
+}  // namespace
+
+OutputResult execute_output_operation(storage::OutputStorage& storage,
+                                      const scheduler::OutputOperation& operation,
+                                      const std::string& epoch_id, int64_t now_unix_ms) {
+  OutputResult result = apply_operation(storage, operation, epoch_id, now_unix_ms);
+  // A user may delete another commit's manifest, and a restored log has no decision to keep.
+  const bool needs_stop =
+      operation.kind != Kind::kCleanUp &&
+      (!result.foreign_job_id.empty() || result.retained_files.url_hashes_size() > 0);
+  if (!needs_stop) return result;
+  return stop_publishers(storage, operation.job, std::move(result));
 }
 
 OutputResult run_output_operation(
@@ -380,14 +418,7 @@ OutputResult run_output_operation(
   if (absl::IsUnavailable(result.exclusion_error)) return {.status = result.exclusion_error};
   const proto::JobRecord& job = operation->job;
   if (!scheduler::withdraws_decision(job, scheduler::find_exclusion_change(result))) return result;
-  // The manifest is read afterwards, because a publisher of the decision may be faster.
-  if (Status status = (*storage)->stop_publishers(job.staging_url()); !status.ok()) {
-    return {.status = std::move(status)};
-  }
-  const Result<std::optional<output::Manifest>> manifest = find_manifest(**storage, job);
-  if (!manifest.ok()) return {.status = manifest.status()};
-  if (*manifest) return confirm_manifest(**storage, job, **manifest);
-  return result;
+  return stop_publishers(**storage, job, std::move(result));
 }
 
 }  // namespace rangesort::coordinator

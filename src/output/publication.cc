@@ -16,7 +16,6 @@
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
-#include "storage/object_storage.h"
 #include "storage/s3_upload.h"
 #include "storage/url.h"
 
@@ -138,8 +137,8 @@ Result<proto::RetainedFiles> find_unlogged_publications(storage::Storage& storag
   if (retained.publication_index() == 0) return retained;
   RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
   for (const storage::FileInfo& file : files) {
-    // Cleanup aborts the upload of a marker that it deletes.
-    if (storage::get_base_name(file.url) == storage::kUnfinishedMarkerName ||
+    // No manifest lists a hidden file. Cleanup aborts the upload of a marker that it deletes.
+    if (storage::get_base_name(file.url).starts_with('.') ||
         file.url.ends_with(storage::kUploadMarkerSuffix)) {
       continue;
     }

@@ -226,7 +226,11 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
     case LogRecord::kCommitDecision:
       return apply_commit_decision(record.commit_decision(), job);
     case LogRecord::kCommitWithdrawal:
-      if (record.commit_withdrawal().clears_committed_urls()) job.clear_committed_url_hashes();
+      if (record.commit_withdrawal().clears_committed_urls()) {
+        job.clear_committed_url_hashes();
+      } else if (is_published_in_place(job)) {
+        job.set_retains_metadata(true);
+      }
       job.set_publication_index(job.publication_index() + 1);
       return job.set_commit_decided(false);
     case LogRecord::kRetainedFiles:

@@ -130,7 +130,7 @@ void Context::handle_log_durable(uint64_t sequence) {
 
 std::optional<OutputResult> Context::poll_output_operation(
     const proto::JobRecord& job, OutputOperation::Kind kind,
-    std::optional<SteadyTime> listing_expiry_time) {
+    std::optional<SteadyTime> listing_expiry_time, const std::optional<storage::FileInfo>& permit) {
   OutputState& state = output_states_[job.job_id()];
   if (state.result && state.kind == kind) {
     if (state.has_unknown_publication) return std::exchange(state.result, std::nullopt);
@@ -152,7 +152,8 @@ std::optional<OutputResult> Context::poll_output_operation(
   state.kind = kind;
   state.in_flight = true;
   state.result.reset();
-  OutputOperation operation{.kind = kind, .listing_expiry_time = listing_expiry_time};
+  OutputOperation operation{
+      .kind = kind, .listing_expiry_time = listing_expiry_time, .permit = permit};
   operation.pending_listing = std::exchange(state.pending_listing, std::nullopt);
   if (kind == OutputOperation::Kind::kCheck || kind == OutputOperation::Kind::kPublish) {
     operation.job = job;
@@ -163,6 +164,7 @@ std::optional<OutputResult> Context::poll_output_operation(
     operation.job.set_staging_url(job.staging_url());
     operation.job.set_phase(job.phase());
     operation.job.set_publication_index(job.publication_index());
+    operation.job.set_retains_metadata(job.retains_metadata());
     if (job.has_commit_decided()) operation.job.set_commit_decided(job.commit_decided());
     *operation.job.mutable_request() = job.request();
     *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();

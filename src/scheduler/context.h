@@ -67,7 +67,8 @@ class Context {
   // for an operation in flight, with kUnavailable, but a kListInput only for a kCleanUp.
   std::optional<OutputResult> poll_output_operation(
       const proto::JobRecord& job, OutputOperation::Kind kind,
-      std::optional<SteadyTime> listing_expiry_time = {});
+      std::optional<SteadyTime> listing_expiry_time = {},
+      const std::optional<storage::FileInfo>& permit = {});
   void handle_output_result(const std::string& job_id, OutputResult result);
   // Whether an operation of the job is in flight, or its result has not been polled.
   bool has_output_operation(const std::string& job_id) const;

@@ -16,6 +16,7 @@
 #include "proto/client.pb.h"
 #include "proto/state.pb.h"
 #include "proto/worker.pb.h"
+#include "storage/storage.h"
 
 namespace rangesort::scheduler {
 
@@ -70,24 +71,27 @@ struct PendingListing {
 // at most one in flight. Each first reads the output's manifest: if that is this job's, the
 // result is kPublished (after making it durable), and only kCleanUp has more to do. Once the job
 // has had a commit decision, its id is not enough: the manifest must list its accepted files.
+// Another commit's manifest, or the files of a publication that the log lacks, are reported only
+// once the job's earlier publishers are stopped.
 struct OutputOperation {
   enum class Kind {
-    // Prepare the staging directory. If the job has a commit decision and has since lost a range,
-    // first stop the publishers of that decision, where storage can.
+    // Prepare the staging directory. If has_lost_decided_range, first stop the job's publishers.
     kPrepare,
     // Inspect the input as for a submission, and find its duplicates. It ignores the manifest.
     kListInput,
-    kCheck,    // Find damaged accepted files, and list the input again.
+    kCheck,    // Create a permit, find damaged accepted files, and list the input again.
     kPublish,  // Publish the accepted files. If one is damaged, answer as for kCheck.
     kCleanUp,  // Delete the staged files that the commit record does not list.
   };
   Kind kind;
   // kCheck and kPublish get all but mapped_splits. The others get job_id, state, phase, request,
-  // staging_url, commit_decided, publication_index and committed_url_hashes; kPrepare, after a
-  // decision, also accepted_files; kListInput also packed_inputs, provenance.copies and
-  // provenance.inherited_sources. packed_inputs has the digests of the mapped files.
+  // staging_url, commit_decided, publication_index, retains_metadata and committed_url_hashes;
+  // kPrepare, after a decision, also accepted_files; kListInput also packed_inputs,
+  // provenance.copies and provenance.inherited_sources. packed_inputs has the digests of the mapped
+  // files.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
+  std::optional<storage::FileInfo> permit;        // Likewise.
   std::optional<PendingListing> pending_listing;  // For kCheck: that of its previous attempt.
   // For kCleanUp: the job has failed and no later one has its output, which is thus still missing.
   bool keeps_unfinished_marker = false;
@@ -108,9 +112,10 @@ struct OutputResult {
   input::InputListing listing;                  // Set by kListInput.
   // Set by kListInput if all files are mapped: the URLs to skip, or the refusal of a duplicate.
   Result<std::vector<std::string>> duplicate_urls = std::vector<std::string>();
-  // Set by kCheck. For the time, see storage::PublishRequest.
+  // Set by kCheck. For the time and the permit, see storage::PublishRequest.
   Result<input::InputChanges> input_changes = input::InputChanges();
   std::optional<SteadyTime> listing_expiry_time;
+  std::optional<storage::FileInfo> permit;
   std::optional<PendingListing> pending_listing;  // If so, input_changes is kUnavailable.
   Status exclusion_error;  // Set by kCheck, unless the outputs in --exclude-sorted are as pinned.
   bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.

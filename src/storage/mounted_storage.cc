@@ -106,6 +106,18 @@ class MountedStorage final : public OutputStorage {
   Status publish(const PublishRequest& request) override {
     return run_on_mount("publish", request.output_url, [&] { return posix_.publish(request); });
   }
+  Result<std::optional<FileInfo>> create_permit(const std::string& staging_url,
+                                                const std::string& publisher_id) override {
+    std::optional<FileInfo> permit;
+    RS_RETURN_IF_ERROR(run_on_mount("permit", staging_url, [&]() -> Status {
+      RS_ASSIGN_OR_RETURN(permit, posix_.create_permit(staging_url, publisher_id));
+      return {};
+    }));
+    return permit;
+  }
+  Status stop_publishers(const std::string& staging_url) override {
+    return run_on_mount("stop", staging_url, [&] { return posix_.stop_publishers(staging_url); });
+  }
   Status sync_output(const std::string& output_url) override {
     return run_on_mount("sync", output_url, [&] { return posix_.sync_output(output_url); });
   }

@@ -13,6 +13,8 @@
 namespace rangesort::storage {
 
 inline constexpr std::string_view kManifestName = "_manifest.json";
+// With a publisher's id, the name of its permit in a staging directory.
+inline constexpr std::string_view kPermitPrefix = ".permit-";
 
 struct PublishRequest {
   struct DataFile {
@@ -25,8 +27,9 @@ struct PublishRequest {
     std::string content;
   };
   std::string output_url;
-  std::string staging_url;   // From OutputStorage::get_staging_url.
-  std::string publisher_id;  // Unique per coordinator epoch.
+  std::string staging_url;         // From OutputStorage::get_staging_url.
+  std::string publisher_id;        // Unique per coordinator epoch.
+  std::optional<FileInfo> permit;  // From OutputStorage::create_permit.
   std::vector<DataFile> data_files;
   // Written before the manifest. A path's content is the same for every publisher of a job.
   std::vector<MetadataFile> metadata_files;
@@ -62,11 +65,21 @@ class OutputStorage : public Storage {
 
   // Atomically and durably makes the output visible, and never replaces one. Returns
   // kAlreadyExists if an output is there, possibly from an earlier call with the same request;
-  // kNotFound if a data file is absent; and kFailedPrecondition if one has another version.
+  // kNotFound if a data file or the permit is absent; and kFailedPrecondition if a data file has
+  // another version.
   virtual Status publish(const PublishRequest& request) = 0;
 
-  // Once this has succeeded, no publish of `staging_url` takes effect until prepare_directory.
-  // Where the default applies, only delete_staging stops a publisher.
+  // Creates the file without which a publish by `publisher_id` is refused. A leader does so before
+  // it logs a decision, so every successor finds the permits of all logged decisions. The default
+  // is for test doubles, whose publishers cannot be stopped.
+  virtual Result<std::optional<FileInfo>> create_permit(const std::string& /*staging_url*/,
+                                                        const std::string& /*publisher_id*/) {
+    return std::nullopt;
+  }
+
+  // Once this has succeeded, no publish with an earlier permit of `staging_url` takes effect. It
+  // deletes the permits, and then discards the unfinished publications. A publisher starts one, and
+  // then checks its permit. No staged file is deleted.
   virtual Status stop_publishers(const std::string& /*staging_url*/) { return {}; }
 
   // Makes a visible output durable: its publisher may have crashed before doing so.

@@ -187,6 +187,8 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   if (::mkdir(assembly_path.c_str(), ACCESSPERMS) != 0) {
     return make_errno_error(errno, "mkdir", assembly_path);
   }
+  // A network file system may answer a stat from its cache, but not an open.
+  if (request.permit) RS_RETURN_IF_ERROR(open_file(request.permit->url, O_RDONLY).status());
   RS_ASSIGN_OR_RETURN(const std::optional<OutputRules> output,
                       find_output_rules(request.output_url, assembly_path));
   // Files that are created in the assembly then inherit the same rules.
@@ -321,6 +323,30 @@ Status PosixStorage::publish(const PublishRequest& request) {
   RS_RETURN_IF_ERROR(sync_output(output_path));
   RS_RETURN_IF_ERROR(inject_fault("publish.done", output_path));
   return status;
+}
+
+Result<std::optional<FileInfo>> PosixStorage::create_permit(const std::string& staging_url,
+                                                            const std::string& publisher_id) {
+  const std::string path = join_url(staging_url, std::string(kPermitPrefix) + publisher_id);
+  RS_RETURN_IF_ERROR(open_file(path, O_WRONLY | O_CREAT).status());
+  return FileInfo{.url = path};
+}
+
+Status PosixStorage::stop_publishers(const std::string& staging_url) {
+  RS_RETURN_IF_ERROR(inject_fault("publish.stop", staging_url));
+  RS_ASSIGN_OR_RETURN(std::vector<std::string> names, read_directory(staging_url));
+  for (const std::string& name : names) {
+    if (name.starts_with(kPermitPrefix))
+      RS_RETURN_IF_ERROR(delete_file(join_url(staging_url, name)));
+  }
+  // A publisher may have created its assembly, and checked its permit, since the first listing.
+  RS_ASSIGN_OR_RETURN(names, read_directory(staging_url));
+  for (const std::string& name : names) {
+    if (name.starts_with(kAssemblyPrefix)) {
+      RS_RETURN_IF_ERROR(discard_assembly(join_url(staging_url, name)));
+    }
+  }
+  return ignore_not_found(sync_directory(staging_url));
 }
 
 Status PosixStorage::sync_output(const std::string& output_url) {

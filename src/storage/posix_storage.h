@@ -25,6 +25,9 @@ class PosixStorage : public OutputStorage {
                                  const std::string& preferred_name) override;
   Status check_output_unused(const std::string& output_url) override;
   Status publish(const PublishRequest& request) override;
+  Result<std::optional<FileInfo>> create_permit(const std::string& staging_url,
+                                                const std::string& publisher_id) override;
+  Status stop_publishers(const std::string& staging_url) override;
   Status sync_output(const std::string& output_url) override;
   Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
 };

@@ -4,13 +4,17 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/random_number.h"
 #include "base/resource_limits.h"
 #include "storage/s3_hedging.h"
 #include "storage/s3_probe.h"
+#include "storage/s3_put.h"
 #include "storage/s3_upload.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -290,22 +294,25 @@ Status S3Storage::create_if_absent(const std::string& url, std::string_view cont
   return inject_fault("create.done", url);
 }
 
-// A publisher creates its upload, and then checks the unfinished marker. stop_publishers deletes
-// that marker, and then aborts the uploads. So it either fails the check or finds the upload.
 Status S3Storage::create_manifest(const std::string& url, const PublishRequest& request) {
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   const std::string marker_name =
       fmt::format("{}{}{}", kManifestMarkerPrefix, generate_random_id(), kUploadMarkerSuffix);
-  const auto check_unfinished = [&] {
-    return get_file_info(join_url(request.staging_url, kUnfinishedMarkerName)).status();
+  const auto check_permit = [&]() -> Status {
+    if (!request.permit) return {};
+    RS_ASSIGN_OR_RETURN(const FileInfo current, get_file_info(request.permit->url));
+    if (current.version == request.permit->version) return {};
+    return make_storage_error(StatusCode::kNotFound, current.url,
+                              "the permit has version={}, expected version={}", current.version,
+                              request.permit->version);
   };
-  // If a user has deleted the staging directory, a successor creates only that marker again.
+  // A user may be deleting the staging directory.
   const std::string range_url =
       request.data_files.empty() ? "" : request.data_files.front().staged_url;
   Status status = complete_conditional_upload(
       *client_,
       {.url = url, .requires_absence = true, .required_url = range_url, .is_paced = false},
-      request.manifest.content, join_url(request.staging_url, marker_name), check_unfinished);
+      request.manifest.content, join_url(request.staging_url, marker_name), check_permit);
   if (absl::IsFailedPrecondition(status)) {
     return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
   }
@@ -317,8 +324,41 @@ Status S3Storage::create_manifest(const std::string& url, const PublishRequest& 
   return inject_fault("create.done", url);
 }
 
+// Each attempt sends other content, so a delayed one does not restore a deleted permit.
+Result<std::optional<FileInfo>> S3Storage::create_permit(const std::string& staging_url,
+                                                         const std::string& publisher_id) {
+  const std::string url = join_url(staging_url, std::string(kPermitPrefix) + publisher_id);
+  std::array<std::byte, sizeof(uint64_t)> workspace{};
+  const auto write_random_bytes = [](uint64_t, std::span<std::byte> space) -> Result<size_t> {
+    const uint64_t number = generate_random_number();
+    std::memcpy(space.data(), &number, sizeof(number));
+    return sizeof(number);
+  };
+  const FileSegment content{.size_bytes = workspace.size(), .produce_bytes = write_random_bytes};
+  StreamedBody body({}, content, workspace);
+  RS_ASSIGN_OR_RETURN(const S3Response response, client_->send_request(body.make_put_request(url)));
+  return FileInfo{.url = url, .version = parse_version(response.http.get_header("etag"))};
+}
+
+Result<std::vector<std::string>> S3Storage::list_permits(const std::string& staging_url) {
+  std::vector<std::string> urls;
+  RS_RETURN_IF_ERROR(list_keys({join_url(staging_url, kPermitPrefix)}, [&](FileInfo file) {
+    urls.push_back(std::move(file.url));
+    return true;
+  }));
+  return urls;
+}
+
 Status S3Storage::stop_publishers(const std::string& staging_url) {
-  RS_RETURN_IF_ERROR(delete_file(join_url(staging_url, kUnfinishedMarkerName)));
+  RS_RETURN_IF_ERROR(inject_fault("publish.stop", staging_url));
+  RS_ASSIGN_OR_RETURN(std::vector<std::string> urls, list_permits(staging_url));
+  RS_RETURN_IF_ERROR(delete_staged_files(urls));
+  // The reply to a DELETE has nothing that tells a gateway's from the store's.
+  RS_ASSIGN_OR_RETURN(urls, list_permits(staging_url));
+  if (!urls.empty()) {
+    return make_storage_error(StatusCode::kUnavailable, urls.front(),
+                              "the permit is still listed after its DELETE");
+  }
   // A user may have deleted the markers of the uploads.
   return abort_uploads(*client_, get_manifest_url(staging_url));
 }

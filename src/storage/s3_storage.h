@@ -30,12 +30,15 @@ class S3Storage final : public ObjectStorage {
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
   Status delete_file(const std::string& url) override;
+  Result<std::optional<FileInfo>> create_permit(const std::string& staging_url,
+                                                const std::string& publisher_id) override;
   Status stop_publishers(const std::string& staging_url) override;
 
  private:
   Status visit_keys(const KeyQuery& query, bool is_hedged,
                     const std::function<bool(FileInfo)>& visit_key);
   Status create_manifest(const std::string& url, const PublishRequest& request) override;
+  Result<std::vector<std::string>> list_permits(const std::string& staging_url);
   // Aborts the uploads that the staged file at `url` stands for, if it is an upload's marker.
   Status abort_marked_uploads(const std::string& url);
   Status delete_staged_files(const std::vector<std::string>& urls) override;

@@ -21,6 +21,24 @@ S3Request make_abort_request(const std::string& url, const std::string& upload_i
   return {.http = {.method = "DELETE"}, .url = url, .query = {{"uploadId", upload_id}}};
 }
 
+Result<std::vector<std::string>> list_upload_ids(S3Client& client, const std::string& url) {
+  const std::string key = get_s3_key(url);
+  // One page suffices: a key belongs to one attempt, and sorts before those that it prefixes.
+  const S3Request request{.http = {.method = "GET"},
+                          .url = url,
+                          .addresses_bucket = true,
+                          .query = {{"prefix", key}, {"uploads", ""}},
+                          .result_element = "ListMultipartUploadsResult"};
+  RS_ASSIGN_OR_RETURN(const S3Response response, client.send_request(request));
+  std::vector<std::string> upload_ids;
+  for (const pugi::xml_node upload : response.xml.document_element().children("Upload")) {
+    std::string upload_id = upload.child_value("UploadId");
+    if (upload.child_value("Key") != key || upload_id.empty()) continue;
+    upload_ids.push_back(std::move(upload_id));
+  }
+  return upload_ids;
+}
+
 // Sends a file in as few requests as possible, because a store's cost per request is that of
 // several megabytes (journal/s3-request-size.md). Segments collect in the buffer until one does not
 // fit; the buffered bytes and that segment are then one part, or the whole object.
@@ -209,21 +227,19 @@ Status complete_conditional_upload(S3Client& client, S3Request conditions, std::
 }
 
 Status abort_uploads(S3Client& client, const std::string& url) {
-  const std::string key = get_s3_key(url);
-  // One page suffices: a key belongs to one attempt, and sorts before those that it prefixes.
-  const S3Request request{.http = {.method = "GET"},
-                          .url = url,
-                          .addresses_bucket = true,
-                          .query = {{"prefix", key}, {"uploads", ""}},
-                          .result_element = "ListMultipartUploadsResult"};
-  RS_ASSIGN_OR_RETURN(const S3Response response, client.send_request(request));
-  for (const pugi::xml_node upload : response.xml.document_element().children("Upload")) {
-    const std::string upload_id = upload.child_value("UploadId");
-    if (upload.child_value("Key") != key || upload_id.empty()) continue;
-    RS_RETURN_IF_ERROR(
-        ignore_not_found(client.send_request(make_abort_request(url, upload_id)).status()));
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> upload_ids, list_upload_ids(client, url));
+  std::vector<std::string> aborted_ids;
+  for (const std::string& upload_id : upload_ids) {
+    const Status status = client.send_request(make_abort_request(url, upload_id)).status();
+    RS_RETURN_IF_ERROR(ignore_not_found(status));
+    if (status.ok()) aborted_ids.push_back(upload_id);
   }
-  return {};
+  if (aborted_ids.empty()) return {};
+  // The reply to a DELETE has nothing that tells a gateway's from the store's.
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> remaining_ids, list_upload_ids(client, url));
+  if (std::ranges::find_first_of(remaining_ids, aborted_ids) == remaining_ids.end()) return {};
+  return make_storage_error(StatusCode::kUnavailable, url,
+                            "a multipart upload is still listed after its abort");
 }
 
 }  // namespace rangesort::storage

@@ -23,7 +23,7 @@ Status complete_conditional_upload(S3Client& client, S3Request conditions, std::
                                    std::string marker_url,
                                    const std::function<Status()>& check_permission = {});
 
-// Aborts every unfinished multipart upload of `url`.
+// Aborts every unfinished multipart upload of `url`. Returns kUnavailable if one stays listed.
 Status abort_uploads(S3Client& client, const std::string& url);
 
 }  // namespace rangesort::storage

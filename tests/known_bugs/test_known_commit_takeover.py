@@ -1,198 +1,32 @@
-"""Open bugs of a takeover between a commit's decision and its publication."""
-
-import threading
+"""The open part of bug 39: a publication of which neither the log nor the store has a trace."""
 
 import pytest
 
 from support.checker import is_published
-from support.commits import (create_late_job, pause_leader_in_publication, sort_locally,
-                             submit_with_delayed_manifest)
+from support.commits import submit_with_delayed_manifest
 from support.known_bug import expect_bug, mark_known_bug
 from support.records import create_job, make_records
-from support.s3_proxy import Reply, insert_s3_proxy
-
-requires_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
-
-
-@pytest.fixture
-def proxy(cluster, minio_server):
-    return insert_s3_proxy(cluster, minio_server)
-
-
-def start_successor(cluster, faults=""):
-    """Starts the next leader. Clients try it first, since a paused leader does not answer."""
-    successor = cluster.start_coordinator(faults=faults)
-    successor.wait_for_log("became leader")
-    cluster.coordinator_addresses.reverse()
-    return successor
-
-
-def resume_and_terminate(leader):
-    leader.resume()
-    assert leader.terminate() == 0  # It first finishes its storage operations.
-
-
-def cancel_job(cluster, job_id):
-    """Returns whether `cancel` exits with status 0."""
-    return cluster.run_command("cancel", *cluster.get_coordinator_option(), job_id,
-                               expected_status=None).returncode == 0
-
-
-def verify_output(cluster, job):
-    return cluster.run_command("verify", "--output-only", cluster.storage.get_url(job.output),
-                               expected_status=None)
-
-
-def create_empty_job(cluster):
-    """Returns a job whose only input file is in its `--exclude-sorted`, so it has no ranges."""
-    late = create_late_job(cluster)
-    cluster.storage.delete_file("input/late.dat")
-    return late.replace(output="empty", options=(*late.options, "--allow-empty"))
-
-
-@mark_known_bug(15)
-def test_paused_leader_does_not_publish_after_a_failed_cleanup(cluster, storage):
-    late = create_late_job(cluster)
-    leader, job_id = pause_leader_in_publication(cluster, late, "publish.rename")
-    storage.delete_directory("night")
-    successor = start_successor(cluster, faults="cleanup.delete=eio")
-    cluster.wait_for_job(job_id, expected_status=None)
-    is_cancelled = cancel_job(cluster, job_id)
-    successor.wait_for_fault("cleanup.delete")
-    resume_and_terminate(leader)
-    with expect_bug():
-        assert not (is_cancelled and is_published(late))
+from support.s3_proxy import insert_s3_proxy
 
 
 @mark_known_bug(39)
-@requires_s3
-def test_paused_leader_does_not_publish_after_output_exists(cluster, storage):
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_cancellation_after_a_restore_aborts_an_upload_without_marker(cluster, storage,
+                                                                      minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
     job = create_job(storage, make_records(1000))
-    leader, job_id = pause_leader_in_publication(cluster, job, "publish.start")
-    sort_locally(cluster, job)
-    start_successor(cluster)
-    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_exists"
-    storage.delete_file("output/_manifest.json")
-    resume_and_terminate(leader)
-    with expect_bug():
-        assert not is_published(job)
-
-
-@mark_known_bug(39)
-@requires_s3
-def test_cancellation_after_output_exists_aborts_an_upload_without_marker(cluster, storage, proxy):
-    job = create_job(storage, make_records(1000))
-    job_id, request = submit_with_delayed_manifest(cluster, proxy, job)
-    storage.delete_directory("output")
-    sort_locally(cluster, job)
-    cluster.start_coordinator()
-    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_exists"
-    storage.delete_file("output/_manifest.json")
-    cluster.run_client("cancel", job_id)
-    request.fetch_reply()
-    with expect_bug():
-        assert not is_published(job)
-
-
-@mark_known_bug(199)
-@requires_s3
-@pytest.mark.parametrize("is_empty, file_prefix", [(False, "_checksums"), (True, "_inputs")])
-def test_manifest_of_deleted_metadata_is_no_success(cluster, storage, proxy, is_empty, file_prefix):
-    job = create_empty_job(cluster) if is_empty else create_job(storage, make_records(1000))
-    job_id, request = submit_with_delayed_manifest(cluster, proxy, job)
-    [path] = [path for path in storage.list_files(job.output) if f"/{file_prefix}" in path]
-    storage.delete_file(path)
-    assert request.fetch_reply().status == 200
-    cluster.start_coordinator()
-    status = cluster.wait_for_job(job_id, expected_status=None)
-    result = verify_output(cluster, job)
-    with expect_bug():
-        assert status["state"] != "succeeded" or result.returncode == 0, result.stderr
-
-
-@mark_known_bug(187)
-@requires_s3
-def test_plain_text_reply_of_a_gateway_confirms_no_abort(cluster, storage, proxy):
-    late = create_late_job(cluster)
-    job_id, request = submit_with_delayed_manifest(cluster, proxy, late)
-    storage.delete_directory("night")
-    storage.delete_directory(late.output)
-    reply = Reply(200, b"maintenance", {"Content-Type": "text/plain"})
-    rule = proxy.add_rule(r"^DELETE \S*/_manifest\.json\?uploadId=",
-                          [lambda abort_request: abort_request.send_reply(reply)])
-    cluster.start_coordinator()
-    cluster.wait_for_job(job_id, expected_status=None)
-    is_cancelled = cancel_job(cluster, job_id)
-    assert rule.match_count == 1
-    request.fetch_reply()
-    with expect_bug():
-        assert not (is_cancelled and is_published(late))
-
-
-@mark_known_bug(15)
-@requires_s3
-def test_cleanup_keeps_the_input_list_of_a_moved_empty_output(cluster, storage, proxy):
-    empty = create_empty_job(cluster)
-    job_id, request = submit_with_delayed_manifest(cluster, proxy, empty)
-    assert request.fetch_reply().status == 200
-    assert verify_output(cluster, empty).returncode == 0
-    manifest = storage.read_file("empty/_manifest.json")
-    storage.delete_file("empty/_manifest.json")
-    sort_locally(cluster, empty.replace(options=()))
-    cluster.start_coordinator()
-    cluster.wait_for_job(job_id, expected_status=None)
-    cancel_job(cluster, job_id)
-    storage.write_file("empty/_manifest.json", manifest)
-    result = verify_output(cluster, empty)
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
-
-
-@mark_known_bug(39)
-@requires_s3
-def test_failure_after_a_restore_aborts_the_upload(cluster, storage, proxy):
-    late = create_late_job(cluster)
     coordinator = cluster.start_coordinator()
-    job_id = cluster.submit_job(late)
+    job_id = cluster.submit_job(job)
     coordinator.kill()
     backup = {path: storage.read_file(path) for path in storage.list_files("state")}
-    decided_job_id, request = submit_with_delayed_manifest(cluster, proxy, late)
-    assert decided_job_id == job_id
-    storage.delete_directory("night")
+    _, request = submit_with_delayed_manifest(cluster, proxy, job)
+    cluster.workers[0].kill()
+    storage.delete_directory("output")
     storage.delete_directory("state")
     for path, content in backup.items():
         storage.write_file(path, content)
     coordinator.start()
-    cluster.wait_for_job(job_id, expected_status=1)
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
     request.fetch_reply()
     with expect_bug():
-        assert not is_published(late)
-
-
-@mark_known_bug(39)
-@requires_s3
-def test_two_paused_leaders_do_not_publish_a_cancelled_job(cluster, storage, proxy):
-    is_cancelled = threading.Event()
-
-    def pause_second_leader(request):
-        cluster.coordinators[1].pause()
-        is_cancelled.wait()
-        request.forward_request()
-
-    late = create_late_job(cluster)
-    first_leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
-    storage.delete_directory("night")
-    cluster.callback(is_cancelled.set)
-    proxy.add_rule(rf"^GET \S*/_data/{job_id}/\.unfinished", [pause_second_leader])
-    second_leader = cluster.start_coordinator()
-    second_leader.wait_for_pause()
-    cluster.reserve_standby_address()
-    third_leader = start_successor(cluster)
-    cluster.wait_for_job(job_id, expected_status=1)
-    assert cluster.run_client("cancel", job_id)["cleaned_up"]
-    third_leader.kill()  # Its delayed cleanup would race with the other leaders.
-    is_cancelled.set()
-    resume_and_terminate(second_leader)
-    resume_and_terminate(first_leader)
-    with expect_bug():
-        assert not is_published(late)
+        assert not is_published(job)

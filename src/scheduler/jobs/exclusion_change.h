@@ -1,4 +1,4 @@
-// What a change of the outputs in --exclude-sorted means for a job's commit.
+// What a change of the outputs in --exclude-sorted, or a lost range, means for a job's commit.
 #pragma once
 
 #include "base/refusal_reason.h"
@@ -15,14 +15,19 @@ inline Status find_exclusion_change(const OutputResult& check) {
 }
 
 // Whether `change` withdraws the job's logged decision. That discards the job's work, which an
-// unreadable manifest does not justify. A decision without ranges can repeat no record, and logs no
-// file by which cleanup would keep the input list of a moved manifest.
+// unreadable manifest does not justify. A decision without ranges can repeat no record.
 inline bool withdraws_decision(const proto::JobRecord& job, const Status& change) {
   const bool is_final = proto::is_published_in_place(job) &&
                         (!job.has_abortable_decision() || job.accepted_files().empty());
   return job.commit_decided() && !is_final &&
          (get_attached_reason(change) == kReasonNoManifest || absl::IsFailedPrecondition(change) ||
           absl::IsAlreadyExists(change));
+}
+
+// Whether the job's next kPrepare withdraws its decision. On a store the decision stays: its
+// manifest would list a missing file, and is then refused.
+inline bool has_lost_decided_range(const proto::JobRecord& job) {
+  return job.commit_decided() && job.phase() != proto::COMMIT && !proto::is_published_in_place(job);
 }
 
 }  // namespace rangesort::scheduler

@@ -85,10 +85,7 @@ std::vector<uint32_t> OutputCommit::advance() {
   if (state_ == State::kPreparing) {
     const auto result = context.poll_output_operation(job, Kind::kPrepare);
     if (result && handle_result(*result)) state_ = State::kStaging;
-    // The decided files are no longer all there, and earlier publishers have now lost their links.
-    // A store's delayed request cannot be ruled out, but its manifest would list a missing file.
-    if (state_ == State::kStaging && job.commit_decided() && job.phase() != proto::COMMIT &&
-        !proto::is_published_in_place(job)) {
+    if (state_ == State::kStaging && has_lost_decided_range(job)) {
       withdraw_commit(/*clears_committed_urls=*/false);
     }
   }
@@ -111,7 +108,7 @@ std::vector<uint32_t> OutputCommit::advance() {
 
   const auto result =
       context.poll_output_operation(job, state_ == State::kChecking ? Kind::kCheck : Kind::kPublish,
-                                    std::exchange(listing_expiry_time_, std::nullopt));
+                                    std::exchange(listing_expiry_time_, std::nullopt), permit_);
   if (state_ == State::kPublishing && context.has_output_operation(job.job_id())) {
     has_started_publication_ = true;
     max_check_age_ = kPolicy.max_check_age;
@@ -167,12 +164,12 @@ bool OutputCommit::handle_result(const OutputResult& result) {
         proto::ErrorCode::kOutputExists,
         result.foreign_job_id == job_.job.job_id()
             ? fmt::format("output={} holds the manifest of another commit of this job, which lists "
-                          "other or absent ranges: delete the manifest, or on POSIX the output",
+                          "other or absent files: delete the manifest, or on POSIX the output",
                           url)
             : fmt::format("output={} holds data that this job did not write", url),
         url);
-    // Only a manifest stops an earlier publisher: a user will just remove any other file. The job
-    // may have been published, and its manifest moved, before the other one arrived.
+    // Other files keep the decision: a user will just remove them. The job may have been published,
+    // and its manifest moved, before the other one arrived.
     if (job_.job.commit_decided() && !result.foreign_job_id.empty()) {
       withdraw_commit(/*clears_committed_urls=*/false);
     }
@@ -205,9 +202,8 @@ void OutputCommit::handle_check(const OutputResult& check) {
                     "if its files were sorted again or withdrawn, or else repeat its command",
                     get_message(change)),
         get_attached_path(change));
-    // No repetition could publish this decision, and the job could never be cancelled. On POSIX,
-    // the cleanup stops an earlier publisher. On a store, the check has done so, and the files stay
-    // because their manifest may have been moved.
+    // No repetition could publish this decision, and the job could never be cancelled. On a store,
+    // the files stay because their manifest may have been moved.
     needs_release_ = job_.job.commit_decided();
     if (needs_release_) withdraw_commit(/*clears_committed_urls=*/false);
     if (needs_release_ && proto::is_published_in_place(job_.job)) {
@@ -236,6 +232,7 @@ void OutputCommit::handle_check(const OutputResult& check) {
         get_message(change)));
   }
   listing_expiry_time_ = check.listing_expiry_time;
+  permit_ = check.permit;
   check_time_ = job_.context.get_now();
   comparison_.emplace(job_, check.input_changes.value_or(input::InputChanges()).modified_files);
   state_ = State::kComparing;
@@ -263,7 +260,7 @@ void OutputCommit::decide_commit(const VersionComparison& comparison) {
 }
 
 // Lets the job be cancelled, be replaced or expire. Requires: no publication can still succeed,
-// or the job itself can never publish its decision.
+// because this leader has made the only one, or the last operation has stopped all publishers.
 void OutputCommit::withdraw_commit(bool clears_committed_urls) {
   proto::LogRecord record;
   record.mutable_commit_withdrawal()->set_clears_committed_urls(clears_committed_urls);

@@ -47,7 +47,7 @@ class OutputCommit {
     const TaskSet& tasks = *verification_->find_tasks();
     return range_count - static_cast<double>(tasks.get_required_count()) + tasks.sum_progress();
   }
-  // Whether the failed job's files must be deleted at once, to stop an earlier publisher.
+  // Whether the failed job is superseded, so that its files can be deleted at once.
   bool needs_release() const { return needs_release_; }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
   std::vector<uint32_t> advance();
@@ -82,6 +82,7 @@ class OutputCommit {
   std::optional<RangeVerification> verification_;
   std::optional<VersionComparison> comparison_;
   std::optional<SteadyTime> listing_expiry_time_;  // Of the last check.
+  std::optional<storage::FileInfo> permit_;        // Of the last check.
   std::map<uint32_t, size_t> revocation_counts_;   // By range.
 };
 
