@@ -106,34 +106,40 @@ config_exclusions=$(get_config_word 'exclude[-_]sorted')
 # cumulative, so its files are not excluded. Dates are in UTC, in which each has a midnight.
 day=
 has_other_nights=true
+has_shared_input=false
 [[ ! $output_url =~ .*([0-9]{4}-[0-9]{2}-[0-9]{2}) ]] || day=${BASH_REMATCH[1]}
-if [[ -z $day || $input_url != *"$day"* || $output_url =~ $LATE_OUTPUT_PATTERN ]] ||
-  ! date --utc --date "$day" &>/dev/null; then
+if [[ -z $day || $input_url != *"$day"* ]] || ! date --utc --date "$day" &>/dev/null; then
   has_other_nights=false
-fi
-# Only the neighbours' outputs show which files of a list, or of an undated input, are sorted.
-neighbour_days=0
-if $has_other_nights && $excludes_outputs; then
+elif ((window_days > 0)); then
+  # Any night of the series may have sorted a file of a list, or of an undated input.
   for option in "${input_options[@]}"; do
-    [[ $option == --input=*"$day"* ]] || neighbour_days=$window_days
+    [[ $option == --input=*"$day"* ]] || has_shared_input=true
   done
-  [[ -z $(get_config_word 'input[-_]list') ]] || neighbour_days=$window_days
+  [[ -z $(get_config_word 'input[-_]list') ]] || has_shared_input=true
 fi
+[[ ! $output_url =~ $LATE_OUTPUT_PATTERN ]] || has_other_nights=false
+neighbour_days=0
+if $has_other_nights && $has_shared_input && $excludes_outputs; then neighbour_days=$window_days; fi
 if ! $has_other_nights || $excludes_outputs; then window_days=0; fi
 
 # Usage: shift_date DAY_OFFSET TEXT [unpadded]. Prints TEXT for the night that is DAY_OFFSET days
 # later. In a TEXT with the date, directories such as 2027, 2027-03, 2027/03/01 or year=2027/month=3
-# follow it. They get leading zeros unless TEXT lacks one, or the third argument is given.
+# follow it. They get leading zeros unless TEXT lacks one, or the third argument is given. With the
+# DAY_OFFSET `any`, they become glob patterns.
 is_day_directory_constant=false
 shift_date() {
-  if (($1 == 0)) || [[ $2 != *"$day"* ]]; then
+  if [[ $1 == 0 || $2 != *"$day"* ]]; then
     printf '%s\n' "$2"
     return
   fi
   local date start='(^|[/=])' end='(/|$)' separator='([-_.]?|/|/[a-z]+=)'
-  date=$(date --utc --iso-8601 --date "$day $1 days")
   local year=${day:0:4} month=$((10#${day:5:2})) month_day=$((10#${day:8}))
-  local new_year=${date:0:4} new_month=${date:5:2} new_day=${date:8}
+  local new_year='[0-9][0-9][0-9][0-9]' new_month='[0-9]*' new_day='[0-9]*'
+  date="$new_year-[0-9][0-9]-[0-9][0-9]"
+  if [[ $1 != any ]]; then
+    date=$(date --utc --iso-8601 --date "$day $1 days")
+    new_year=${date:0:4} new_month=${date:5:2} new_day=${date:8}
+  fi
   if [[ -n ${3-} ]] || { ((month < 10)) && [[ $2 =~ $start$year$separator$month$end ]]; } ||
     { ((month_day < 10)) && [[ $2 =~ $start$year${separator}0?$month$separator$month_day$end ]]; }; then
     new_month=${new_month#0} new_day=${new_day#0}
@@ -143,6 +149,12 @@ shift_date() {
     s#$start$year${separator}0?$month$separator(0?$month_day)$end#\1$new_year\2$new_month\3$new_day\5#g
     s#$start$year${separator}0?$month$end#\1$new_year\2$new_month\3#g
     s#$start$year$end#\1$new_year\2#g" <<<"${2//$day/$date}"
+}
+
+# Usage: get_series_glob OUTPUT_URL. Prints a glob for the first outputs of all nights.
+get_series_glob() {
+  # shellcheck disable=SC2001 # An expansion has no back reference before bash 5.2.
+  shift_date any "$(LC_ALL=C sed 's/[[*?(]/[&]/g' <<<"${1%-late-+([0-9])}")"
 }
 
 # Messages about the files that an output lacks, which persist after a later output has sorted them.
@@ -317,12 +329,17 @@ get_timeout_seconds() {
 }
 
 # Two commands can sort one file if their nights are up to three windows apart. Each locks that many
-# nights from its own, in order. Without the locks, as across hosts, check_overlap reports the file.
+# nights from its own, in order. With a shared input any two can, so it locks the series first.
+# Without the locks, as across hosts, check_overlap reports a file that one window holds twice.
 lock_nights() {
-  local offset path descriptor options=()
+  local offset name names=() path descriptor options=()
   [[ -z $timeout ]] || options=(--timeout $(($(get_timeout_seconds) * max_attempt_count)))
-  for ((offset = 0; offset <= 3 * window_days; ++offset)); do
-    path=~/.cache/rangesort/nightly-$(shift_date "$offset" "${job_urls[0]}" | cksum | tr ' ' -).lock
+  ! $has_shared_input || names=("$(get_series_glob "${job_urls[0]}")")
+  for ((offset = 0; window_days > 0 && offset <= 3 * window_days; ++offset)); do
+    names+=("$(shift_date "$offset" "${job_urls[0]}")")
+  done
+  for name in "${names[@]}"; do
+    path=~/.cache/rangesort/nightly-$(cksum <<<"$name" | tr ' ' -).lock
     if ! mkdir -p "${path%/*}" || ! exec {descriptor}>>"$path"; then
       echo "warning: lock_file=$path cannot be opened, so start one nightly command at a time" >&2
       return
@@ -342,7 +359,8 @@ lock_nights() {
 # published. That of `output_url` is continued instead.
 has_unfinished_job=false
 wait_for_outputs() {
-  local unfinished_jobs offset job url has_waited=true
+  local unfinished_jobs offset job url has_waited=true series_glob=
+  ! $has_shared_input || series_glob=$(get_series_glob "${job_urls[0]//\\/\\\\}")
   local states='queued|running|failed","error":\{"code":"commit_unknown'
   while $has_waited; do
     has_waited=false has_unfinished_job=false
@@ -353,9 +371,11 @@ wait_for_outputs() {
     for ((offset = -2 * window_days; offset <= 2 * window_days; ++offset)); do
       find_outputs "$offset"
       while read -r job url; do
+        # shellcheck disable=SC2053 # `series_glob` is a pattern.
         if [[ $url == "${job_urls[0]}" ]]; then
           has_unfinished_job=true
-        elif [[ ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]]; then
+        elif [[ ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]] ||
+          [[ $offset == 0 && -n $url && ${url%-late-+([0-9])} == $series_glob ]]; then
           echo "waiting for job_id=$job, which writes output=$url" >&2
           # Its night's check reports a failure.
           run_quietly wait --json --resume-commit "$job" "${client_options[@]}" \
@@ -393,6 +413,7 @@ submit_job() {
     exit_with_error "$EXIT_USAGE" \
       "config=$config_path: pass --exclude-sorted on the command line, which overrides the file"
   fi
+  ! $has_shared_input || exclusions+=("--series=$(get_series_glob "$output_url")")
   run_with_retries submit --json --coordinator "$coordinator" \
     --output "$(get_output_url "$1" "$2")" "${@:3}" "${exclusions[@]}"
 }
@@ -867,8 +888,8 @@ check_outputs_are_compatible() {
 find_outputs 0
 classify_day_directory
 find_first_urls
-find_neighbour_urls
 if $is_preparing; then
+  find_neighbour_urls
   for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
     find_outputs "$day_offset"
   done
@@ -880,8 +901,9 @@ if $is_preparing; then
   exit "$final_status"
 fi
 
-((window_days == 0)) || lock_nights
+lock_nights
 wait_for_outputs
+find_neighbour_urls
 check_outputs_are_visible
 check_remaining_late_outputs
 check_night 0

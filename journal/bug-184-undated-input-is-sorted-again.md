@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A file that stays in a further `--input` without the date can be published twice if a night older than the last two is repeated, after three nights without an output, if the day's directory is a link to a path without the date, if a night with `--exclude-sorted` starts while the preceding one runs, or once after the upgrade if 1.2 sorted it. A merge or read of both outputs is refused. Give each input a dated directory.
+Known issue: If commands for nights that are more than a window apart start at the same moment on two hosts or as two users, both can publish a file of a further `--input` without the date, with status 0. A merge or read of both outputs is refused. Run all nightly commands as one user on one host.
 
 Found by the model tester "final2" (find 1), on bfb08d1. Release 1.2 has it too.
 
@@ -31,18 +31,33 @@ The model tester "nightly3" found, on 2b23c79:
 - Find 6, a regression: a repeat published an empty output, with a permanent warning, to record a later night's undated file. Such a file no longer needs an output.
 - Find 7, a regression: a merge held the entries of all nights at once. It now drops repeated ones after each list. The tester's peak fell from 247 to 69 MiB.
 
+The model tester "splits3" (find 1) showed that a night with `--exclude-sorted` still ignored its neighbours if the file came from an input list. Any list now counts as undated.
+
+Those records lead only from a night to earlier ones within its window. The file was still sorted twice by a repeat of an old night, after a window of nights without an output, if a link hid the date from the coordinator (find 4 of "nightly3"), after the upgrade (its find 5), and beside a running neighbour (find 1 of "splits3"). One rule now covers them: with an undated input, every job looks at the whole series.
+
+- The script passes `--series` with a glob for all dates. The client expands it to the outputs that have one of the job's input URLs, so a failed or prepared job lists its input again once the series has changed.
+- `src/input/series_holders.cc` reads their input lists, one at a time. An output becomes a holder only if a listed file equals or overlaps an entry with its name, or with its size and time.
+- The command locks the series, and waits for its unfinished jobs.
+
+Rejected:
+
+- Naming all nights in `--exclude-sorted`. An archived file or a damaged output of any age would fail every night, no name could be reused, and all sources would be in memory.
+- Leaving undated inputs out of a repeat, which would lose the late files of an input with the date in another form.
+
 ## What remains
 
-The script sees typed URLs and the coordinator resolved ones, so a link can hide the date (find 4). Nights of 1.2 have no records, so a file whose holder has left the window at the upgrade is sorted once more (find 5); the changelog has the step. Neither has an expected failure of its own.
+The locks are files of one user on one host. Two commands that both find no unfinished job, and then submit, do not see each other, and the final comparison covers only a window. Comparing all outputs there would give status 4 for ever to a constant report that two distant nights hold by design. The coordinator would have to expand the glob at each seal, which was not built.
 
-Records lead only from a night to earlier ones within its window. A repeat of an old night does not see the later holders, and the next night does not see that repeat's late output. Leaving undated inputs out of a repeat was rejected, because it would lose the late files of an input with the date in another form.
-
-The model tester "splits3" (find 1) showed that a night with `--exclude-sorted` still ignored its neighbours if the file came from an input list. Any list now counts as undated; both cases of `test_night_with_an_exclusion_skips_the_sorted_files_of_its_input_list` failed before. Such a night does not wait for a neighbour that is still running, which stays open, without a test.
+A file cannot be recognized once all outputs that have sorted or recorded it are deleted, nor a copy under another name that only 1.2 skipped, once its original is removed. The changelog has the step.
 
 ## Cost
 
 One entry of the input list for each file that stays, in every night. A night also reads the input list of each output that holds such a file. A merge keeps one of equal entries. A repeat that newly leaves a file to an output other than a night's publishes an empty late output. With `--exclude-sorted` and an undated input, the script looks for six more outputs.
 
+Only with an undated input or a list: each `submit` expands two globs and reads the manifest of every night that is kept. Each listing reads the manifests and input lists of those with a common input URL, and the head of a file whose name was used before. Commands of one series run one at a time. A failed night writes its ranges again if any such output was added meanwhile ([bug 168](bug-168-next-night-discards-ranges.md)). The request has one more field.
+
 ## Tests
 
-In `tests/integration/test_nightly_holders.py`, `test_file_of_an_undated_input_is_sorted_once` and `test_night_that_is_sorted_again_keeps_its_file_of_an_undated_input` had the file in two outputs before, and `test_file_of_an_undated_input_is_refused_once_its_night_is_deleted` got status 0. The original script passes. For finds 1, 2 and 6 of "nightly3", `test_night_that_excludes_a_merged_output_skips_the_files_of_its_neighbours`, `test_damaged_holder_outside_the_window_refuses_only_its_files` and `test_repeat_publishes_no_output_for_an_undated_file_of_the_next_night` failed before. Their scripts pass, as does that of find 7, whose memory has no test. `test_repeat_of_an_old_night_does_not_sort_a_file_of_an_undated_input_again` in `tests/known_bugs/test_known_nightly.py` is the expected failure.
+In `tests/integration/test_nightly_holders.py`, `test_file_of_an_undated_input_is_sorted_once` and `test_night_that_is_sorted_again_keeps_its_file_of_an_undated_input` had the file in two outputs before, and `test_file_of_an_undated_input_is_refused_once_its_night_is_deleted` got status 0. The original script passes. For finds 1, 2 and 6 of "nightly3", `test_night_that_excludes_a_merged_output_skips_the_files_of_its_neighbours`, `test_damaged_holder_outside_the_window_refuses_only_its_files` and `test_repeat_publishes_no_output_for_an_undated_file_of_the_next_night` failed before. Their scripts pass, as does that of find 7. `AllocatesOneEntryForACopyThatEveryNightRecords` in `src/input/input_selection_test.cc` fails without its repair. Both cases of `test_night_with_an_exclusion_skips_the_sorted_files_of_its_input_list` failed before theirs.
+
+Without `--series`, the tests of `tests/integration/test_nightly_series.py` had a file in two outputs or lacked its refusal, except the nearest ordinary case, a reused name. The scripts of the three finds pass. `test_distant_nights_that_start_together_on_two_hosts_share_no_file` in `tests/known_bugs/test_known_nightly.py` is the expected failure.

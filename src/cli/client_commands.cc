@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "client/inherited_options.h"
+#include "client/series_outputs.h"
 #include "console/dry_run.h"
 #include "console/job_monitor.h"
 #include "console/job_report.h"
@@ -132,6 +133,11 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
     RS_RETURN_IF_ERROR(options.records_exclusions
                            ? client::record_exclusions(options.inherited_output_url, request)
                            : client::inherit_options(options.inherited_output_url, request));
+  }
+  if (!options.series_glob.empty()) {
+    RS_ASSIGN_OR_RETURN(const std::vector<std::string> warnings,
+                        client::add_series_outputs(options.series_glob, request));
+    for (const std::string& warning : warnings) console::print_warning(warning);
   }
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,

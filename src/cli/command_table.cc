@@ -266,6 +266,8 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
               options.inherited_output_url);
   set.add_url({"--inherit-exclude", "OUTPUT", "Add only the --exclude patterns of this output"},
               options.pattern_output_url);
+  set.add_string({"--series", "GLOB", "Skip the files that stayed in these outputs' input"},
+                 options.series_glob);
   set.add_flag("--replace-exclusions", "With --inherit-options, ignore the given --exclude",
                options.replaces_exclusions);
   set.add_flag("--record-exclusions", "With --inherit-options, only record the given --exclude",

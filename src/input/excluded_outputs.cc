@@ -13,6 +13,7 @@
 #include "input/file_names.h"
 #include "input/input_selection.h"
 #include "input/late_outputs.h"
+#include "input/series_holders.h"
 #include "sort/byte_hash.h"
 #include "storage/url.h"
 
@@ -121,7 +122,8 @@ class ExcludedOutputReader {
         notices_(notices),
         urls_({request.output_url()}) {}
 
-  Result<ExcludedOutputs> read_outputs() && {
+  Result<ExcludedOutputs> read_outputs(const proto::PinnedInputs& files,
+                                       const ListingContext& context) && {
     for (const std::string& url : request_.input_options().excluded_output_urls()) {
       if (urls_.contains(url)) continue;
       Result<output::Manifest> manifest = output::read_required_manifest(url);
@@ -141,6 +143,7 @@ class ExcludedOutputReader {
     for (size_t index = 0; index < excluded_.named_output_count; ++index) {
       RS_RETURN_IF_ERROR(add_holders(index));
     }
+    RS_RETURN_IF_ERROR(add_series_holders(files, context));
     RS_RETURN_IF_ERROR(refusals_.get_status());
     return std::move(excluded_);
   }
@@ -196,21 +199,50 @@ class ExcludedOutputReader {
     std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
     for (proto::SkippedCopy& copy : copies) {
       if (copy.output_url().empty() ||
-          !(has_same_input || input_matcher_.is_selected(copy.file().url())) || is_held(copy))
+          !(has_same_input || input_matcher_.is_selected(copy.file().url())) ||
+          is_held(copy.file()))
         continue;
       copy.set_output_url(relocation.relocate_url(copy.output_url()));
-      RS_RETURN_IF_ERROR(add_recorded_holder(copy.output_url()));
-      // A night that was sorted again has only its first output.
-      const std::string first_url(get_first_output_url(copy.output_url()));
-      RS_RETURN_IF_ERROR(add_recorded_holder(first_url));
-      if (is_held(copy)) continue;
-      if (!damaged_first_urls_.contains(first_url) && is_holder_sorted_again(copy)) {
-        excluded_.released_copy_urls.insert(copy.file().url());
-      } else {
-        orphans.files.push_back(copy.file());
-      }
+      RS_RETURN_IF_ERROR(add_copy_holder(copy, orphans));
     }
     if (!orphans.files.empty()) excluded_.orphaned_copies.push_back(std::move(orphans));
+    return {};
+  }
+
+  Status add_series_holders(const proto::PinnedInputs& files, const ListingContext& context) {
+    std::vector<std::string> urls;
+    // A holder's own records have not been followed, so only the named outputs are left out.
+    const auto named_outputs =
+        std::span(excluded_.listed_outputs).first(excluded_.named_output_count);
+    for (const std::string& url : request_.input_options().series_output_urls()) {
+      if (std::ranges::count(named_outputs, url, &ListedOutput::url) == 0) urls.push_back(url);
+    }
+    RS_ASSIGN_OR_RETURN(const std::vector<output::OutputSources> outputs,
+                        find_series_holders(urls, request_, files,
+                                            std::bind_front(&ExcludedOutputReader::is_held, this),
+                                            context, notices_));
+    for (const output::OutputSources& output : outputs) {
+      output::OutputSources orphans{.output_url = output.output_url};
+      for (const proto::SkippedCopy& copy : output.skipped_copies) {
+        if (!is_held(copy.file())) RS_RETURN_IF_ERROR(add_copy_holder(copy, orphans));
+      }
+      if (!orphans.files.empty()) excluded_.orphaned_copies.push_back(std::move(orphans));
+    }
+    return {};
+  }
+
+  // Adds the file of `copy` to `orphans` if its holder no longer has it, unless it is released.
+  Status add_copy_holder(const proto::SkippedCopy& copy, output::OutputSources& orphans) {
+    RS_RETURN_IF_ERROR(add_recorded_holder(copy.output_url()));
+    // A night that was sorted again has only its first output.
+    const std::string first_url(get_first_output_url(copy.output_url()));
+    RS_RETURN_IF_ERROR(add_recorded_holder(first_url));
+    if (is_held(copy.file())) return {};
+    if (!damaged_first_urls_.contains(first_url) && is_holder_sorted_again(copy)) {
+      excluded_.released_copy_urls.insert(copy.file().url());
+    } else {
+      orphans.files.push_back(copy.file());
+    }
     return {};
   }
 
@@ -232,13 +264,13 @@ class ExcludedOutputReader {
                                [&](uint32_t hash) { return hashes.contains(hash); });
   }
 
-  bool is_held(const proto::SkippedCopy& copy) {
+  bool is_held(const proto::SourceFile& file) {
     for (; indexed_output_count_ < excluded_.outputs.size(); ++indexed_output_count_) {
       for (const proto::SourceFile& source : excluded_.outputs[indexed_output_count_].files) {
         held_checksums_.insert(source.digest().checksum());
       }
     }
-    return copy.file().has_digest() && held_checksums_.contains(copy.file().digest().checksum());
+    return file.has_digest() && held_checksums_.contains(file.digest().checksum());
   }
 
   // A damaged holder counts as missing, which refuses only its recorded copies. `keep` would sort
@@ -290,8 +322,10 @@ class ExcludedOutputReader {
 }  // namespace
 
 Result<ExcludedOutputs> read_excluded_outputs(const proto::JobRequest& request,
+                                              const proto::PinnedInputs& files,
+                                              const ListingContext& context,
                                               std::vector<std::string>& notices) {
-  return ExcludedOutputReader(request, notices).read_outputs();
+  return ExcludedOutputReader(request, notices).read_outputs(files, context);
 }
 
 }  // namespace rangesort::input

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/source_matching.h"
 #include "input/url_expansion.h"
 #include "output/sources.h"
 #include "proto/job.pb.h"
@@ -36,9 +37,12 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
                                                     const proto::JobRequest& request);
 
 // Reads the outputs that `request` names, their late outputs, and those that hold a file which one
-// of them skipped in the same input. Adds a line to `notices` for each that was not named. Fails if
-// any sources are unknown, since a file could then be sorted again.
+// of them skipped in the same input, or for which its series has a record of one of `files`. Adds a
+// line to `notices` for each that was not named. Fails if any sources are unknown, since a file
+// could then be sorted again.
 Result<ExcludedOutputs> read_excluded_outputs(const proto::JobRequest& request,
+                                              const proto::PinnedInputs& files,
+                                              const ListingContext& context,
                                               std::vector<std::string>& notices);
 
 }  // namespace rangesort::input

@@ -34,7 +34,8 @@ class SortedExclusion {
         input_matcher_(request),
         selection_(selection),
         keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP),
-        is_dated_night_(output::is_dated_night(request.output_url(), request.input_urls())) {}
+        is_dated_night_(output::is_dated_night(request.output_url(), request.input_urls()) ||
+                        !request.input_options().series_output_urls().empty()) {}
 
   Status exclude_files(const ListingContext& context) {
     std::vector<proto::InputFile>& files = selection_.files;
@@ -43,7 +44,7 @@ class SortedExclusion {
     const proto::PinnedInputs listed_files(packed.packed_inputs());
     release_free_memory();
     RS_ASSIGN_OR_RETURN(ExcludedOutputs excluded,
-                        read_excluded_outputs(request_, selection_.notices));
+                        read_excluded_outputs(request_, listed_files, context, selection_.notices));
     excluded_outputs_ = std::move(excluded.outputs);
     release_free_memory();
     RS_RETURN_IF_ERROR(find_held_outputs());
@@ -423,8 +424,8 @@ class SortedExclusion {
   std::vector<output::OutputSources> excluded_outputs_;
   InputSelection& selection_;
   const bool keeps_duplicates_;
-  // Later nights exclude only their window, so a night records the holder of each skipped file. Any
-  // other input may be cumulative, and each of its outputs would list all earlier files.
+  // A holder may be deleted before its file, so a night records the holder of each skipped file.
+  // Any other input may be cumulative, and each of its outputs would list all earlier files.
   const bool is_dated_night_;
   absl::flat_hash_set<std::string> held_output_urls_;
   absl::flat_hash_set<std::string> refused_output_urls_;
@@ -441,7 +442,8 @@ class SortedExclusion {
 
 Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection,
                             const ListingContext& context) {
-  if (request.input_options().excluded_output_urls().empty()) return absl::OkStatus();
+  const proto::InputOptions& options = request.input_options();
+  if (options.excluded_output_urls().empty() && options.series_output_urls().empty()) return {};
   return SortedExclusion(request, selection).exclude_files(context);
 }
 

@@ -43,15 +43,20 @@ std::set<std::string> list_omitted_urls(const output::Manifest& manifest,
   return urls;
 }
 
-// The job may have found a late output beside a symbolic link, which its options do not record.
-void add_covered_late_outputs(output::InputList& list) {
+// The job may have found a late output beside a symbolic link, or a holder in its --series, which
+// its options do not record.
+void add_covered_outputs(output::InputList& list) {
   if (!list.provenance) return;
   for (const proto::Exclusion& exclusion : list.provenance->exclusions()) {
     const std::string& url = exclusion.output_url();
     const auto& urls = list.options.excluded_output_urls();
-    if (is_late_output_url(url) && std::ranges::count(urls, url) == 0 &&
-        std::ranges::count(urls, get_first_output_url(url)) == 0)
+    if (std::ranges::count(urls, url) + std::ranges::count(urls, get_first_output_url(url)) > 0)
+      continue;
+    if (is_late_output_url(url)) {
       list.options.add_excluded_output_urls(url);
+    } else {
+      list.options.add_series_output_urls(url);
+    }
   }
 }
 
@@ -98,7 +103,7 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(keep_outage(list.status()));
   if (list.ok()) {
-    add_covered_late_outputs(*list);
+    add_covered_outputs(*list);
     *request.mutable_input_options() = std::move(list->options);
   }
   remove_deleted_outputs(*request.mutable_input_options(), report);

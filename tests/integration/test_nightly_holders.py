@@ -1,14 +1,12 @@
 """A file that a night left to another output under its own URL is not sorted a second time."""
 
-import re
 import shutil
 
 import pytest
-import xxhash
 
 from support.checker import read_manifest
 from support.inputs import read_input_list
-from support.nightly import Nights
+from support.nightly import Nights, convert_input_list_to_release_1_2
 
 DAYS = [f"2027-03-0{index}" for index in range(1, 6)]
 
@@ -204,16 +202,6 @@ def test_reused_url_with_another_record_size_blocks_no_late_file(nights):
     nights.sort_day(DAYS[1])
     nights.delete_output("urgent")
     nights.check_outputs()
-
-
-def convert_input_list_to_release_1_2(nights, day):
-    path = f"sorted/{day}/_inputs.json"
-    content, count = re.subn(rb'"(transient_exclude|exclusions|skipped_copies)":\s*\[[^]]*\],', b"",
-                             nights.storage.read_file(path)[:-20])
-    assert count == 3
-    content = re.sub(rb'"output":\s*"[^"]*",', b"", content, count=1)
-    checksum = xxhash.xxh3_64_hexdigest(content).encode()
-    nights.storage.write_file(path, content + checksum + b'"\n}\n')
 
 
 @pytest.mark.parametrize("name", ["urgent", f"urgent-{DAYS[1]}", "12-34-56"])

@@ -2,10 +2,11 @@
 
 import shutil
 
+from support.cluster import BINARY
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
-from support.nightly import Nights
+from support.nightly import SEARCH_PATH, Nights
 from support.process import wait_until
 
 DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
@@ -72,17 +73,29 @@ def test_day_with_only_a_file_that_every_command_excludes_is_not_missed(cluster,
 
 
 @mark_known_bug(184)
-def test_repeat_of_an_old_night_does_not_sort_a_file_of_an_undated_input_again(cluster, storage):
-    cluster.start(1)
+def test_distant_nights_that_start_together_on_two_hosts_share_no_file(cluster, storage):
+    cluster.start_coordinator()
     nights = Nights(cluster, "--input", storage.get_url("scans/shared"))
-    for day in (DAY, NEXT_DAY, "2027-03-03"):
-        nights.deliver_file(day, "a.dat")
-        nights.deliver_file("shared", f"{day[-1]}.dat")
-        nights.sort_day(day, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
-    nights.check_outputs()
-    nights.sort_day(DAY, RANGESORT_NIGHTLY_WINDOW_DAYS="1")
-    with expect_bug():
-        nights.check_outputs()
+    for directory in (DAY, "2027-03-20", "shared"):
+        nights.deliver_file(directory, "a.dat")
+    # This host's command finds no unfinished job, and submits after the other one.
+    host = cluster.directory / "host"
+    host.mkdir()
+    (host / "rangesort").write_text(f"""#!/bin/sh
+if [ "$1" = submit ]; then touch ~/submitting; until [ -e ~/gate ]; do sleep 0.05; done; fi
+exec {BINARY} "$@"
+""")
+    (host / "rangesort").chmod(0o755)
+    commands = [nights.start_day(DAY, HOME=str(host), PATH=f"{host}:{SEARCH_PATH}")]
+    wait_until((host / "submitting").exists, "the first command submits")
+    commands.append(nights.start_day("2027-03-20"))
+    wait_until(lambda: cluster.run_client("status")["jobs"], "the second command's job")
+    (host / "gate").touch()
+    wait_until(lambda: len(cluster.run_client("status")["jobs"]) == 2, "both jobs")
+    cluster.start(1)
+    if [command.wait_for_exit() for command in commands] == [0, 0]:
+        with expect_bug():
+            nights.check_outputs()
 
 
 @mark_known_bug(194)

@@ -3,6 +3,8 @@
 import re
 import subprocess
 
+import xxhash
+
 from support.cluster import BINARY, REPOSITORY
 from support.compressors import compress_gzip, compress_zstd
 from support.outputs import get_output_url
@@ -44,6 +46,16 @@ def start_nightly(cluster, job, log_name="nightly", **environment):
 
 def split_records(content):
     return [content[offset:offset + RECORD_SIZE] for offset in range(0, len(content), RECORD_SIZE)]
+
+
+def convert_input_list_to_release_1_2(nights, day):
+    path = f"sorted/{day}/_inputs.json"
+    content, count = re.subn(rb'"(transient_exclude|exclusions|skipped_copies)":\s*\[[^]]*\],', b"",
+                             nights.storage.read_file(path)[:-20])
+    assert count == 3
+    content = re.sub(rb'"output":\s*"[^"]*",', b"", content, count=1)
+    checksum = xxhash.xxh3_64_hexdigest(content).encode()
+    nights.storage.write_file(path, content + checksum + b'"\n}\n')
 
 
 class Nights:

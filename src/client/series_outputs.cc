@@ -1,0 +1,72 @@
+#include "client/series_outputs.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/late_output.h"
+#include "base/parallel.h"
+#include "client/job_options.h"
+#include "input/url_expansion.h"
+#include "output/manifest.h"
+#include "output/record_selection.h"
+
+namespace rangesort::client {
+namespace {
+
+// Adds the directories that `glob` matches to `urls`, even if it returns an error for others.
+Status add_directory_urls(const std::string& glob, std::vector<std::string>& urls) {
+  RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option("--series", glob));
+  proto::JobRequest request;
+  // An output's name may have a reserved suffix.
+  request.mutable_input_options()->add_include_patterns()->push_back('*');
+  input::ListingBudget budget;
+  RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion,
+                      input::expand_url(url + "/.", request, budget));
+  std::ranges::move(expansion.directory_urls, std::back_inserter(urls));
+  return expansion.omissions.get_status();
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> add_series_outputs(const std::string& glob,
+                                                    proto::JobRequest& request) {
+  std::vector<std::string> urls;
+  std::vector<Status> errors = {
+      add_directory_urls(glob, urls),
+      add_directory_urls(fmt::format("{}{}[0-9]*", glob, kLateOutputInfix), urls)};
+  std::ranges::sort(urls);
+  const absl::flat_hash_set<std::string_view> input_urls(request.input_urls().begin(),
+                                                         request.input_urls().end());
+  // Returns the URL without links, or an empty string if the output is irrelevant.
+  const auto select_output = [&](const std::string& match_url) -> Result<std::string> {
+    RS_ASSIGN_OR_RETURN(std::string url, resolve_url_option("--series", match_url));
+    if (get_first_output_url(url) == get_first_output_url(request.output_url())) return "";
+    const Result<output::Manifest> manifest = output::read_manifest(url);
+    if (absl::IsNotFound(manifest.status())) return "";
+    RS_RETURN_IF_ERROR(manifest.status());
+    const bool shares_input = std::ranges::any_of(manifest->input_urls, [&](const auto& input_url) {
+      return input_urls.contains(input_url);
+    });
+    return shares_input && manifest->record_size == request.record_size() ? url : "";
+  };
+  std::vector<Result<std::string>> selected_urls(urls.size());
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(urls.size(), output::kOutputConcurrency, [&](size_t index, size_t) {
+        selected_urls[index] = select_output(urls[index]);
+        return keep_outage(selected_urls[index].status());
+      }));
+  for (const Result<std::string>& url : selected_urls) {
+    errors.push_back(url.status());
+    if (url.ok() && !url->empty()) request.mutable_input_options()->add_series_output_urls(*url);
+  }
+  std::vector<std::string> warnings;
+  for (const Status& error : errors) {
+    RS_RETURN_IF_ERROR(keep_outage(error));
+    if (!error.ok())
+      warnings.push_back("--series leaves out what is unreadable: " + get_message(error));
+  }
+  return warnings;
+}
+
+}  // namespace rangesort::client
