@@ -31,6 +31,7 @@ set(CPACK_PACKAGE_DESCRIPTION
   "Sorts fixed-width records in a file system or an S3 store into ordered range files.")
 set(CPACK_PACKAGE_CONTACT "The rangesort project")
 set(CPACK_STRIP_FILES ON)
+set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_LIST_DIR}/package_modes.cmake)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION utils)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")

@@ -26,6 +26,8 @@ The model tester "disks3" found the case of a lost state (find 7, on 85eeaca), w
 
 A new field in `RunDeletion`, which goes to every worker. Each release lists the scratch directories, and each unlocked subdirectory. Runs under another cluster name, or whose release no worker of their disk saw or reported, still expire by age.
 
+The model tester "operator5" (find 4) showed that a running `cluster` passes `--cluster-name` to a downgraded program, whose workers then never start. The manual's steps for a downgrade now restart `cluster`; the product is unchanged, so that find's script, which lacks the step, still fails.
+
 ## Tests
 
 In `test_runs_of_a_lost_worker_are_deleted_from_shared_scratch_with_their_job` in `tests/faults/test_run_lifetime.py`, the runs remained before if the other worker kept running. The original script passes.

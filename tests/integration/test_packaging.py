@@ -21,13 +21,19 @@ UNPRIVILEGED_PREFIX = (["setpriv", "--reuid=65534", "--regid=65534", "--clear-gr
                        if os.geteuid() == 0 else [])
 
 
-def run_tool(*arguments):
+def run_tool(*arguments, umask=-1):
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True,
-                          env={**os.environ, "PATH": SYSTEM_PATH}).stdout
+                          env={**os.environ, "PATH": SYSTEM_PATH}, umask=umask).stdout
+
+
+def build_package(generator, output_directory):
+    # The package's modes must not depend on the umask.
+    run_tool("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-G", generator,
+             "-B", output_directory, umask=0o077)
 
 
 def install_debian_package(root):
-    run_tool("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-G", "DEB", "-B", root)
+    build_package("DEB", root)
     for directory in ("etc", "var/lib/dpkg"):
         (root / directory).mkdir(parents=True)
     run_tool("dpkg", f"--root={root}", f"--log={root}/dpkg.log", "--force-not-root",
@@ -36,7 +42,7 @@ def install_debian_package(root):
 
 
 def install_tarball(root):
-    run_tool("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-G", "TGZ", "-B", root)
+    build_package("TGZ", root)
     (root / "usr").mkdir()
     run_tool("tar", "-xf", *root.glob("*.tar.gz"), "-C", root / "usr", "--strip-components=1")
 
@@ -58,6 +64,7 @@ def test_installed_package_runs_the_nightly_job_without_root(install_package):
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         root.chmod(0o755)
         install_package(root)
+        assert run_tool("find", root / "usr", "-mindepth", "1", "!", "-perm", "-o=r") == ""
         assert "statically linked" in run_tool("file", root / "usr/bin/rangesort")
         pages = list((root / "usr/share/doc/rangesort").rglob("*.md"))
         assert pages and [

@@ -40,9 +40,9 @@ check_planted_bug() {
   git apply --reverse "tests/planted_bugs/$name.patch"
 }
 
-# Every check is one of the default tests.
+# Every check is one of the default tests. A planted bug can make a seed allocate without end.
 seeds=(ctest --test-dir build -j "${CTEST_PARALLEL_LEVEL:-$(nproc)}" --output-on-failure
-  --stop-on-failure --no-tests=error -R simulation/seed)
+  --stop-on-failure --timeout 90 --no-tests=error -R simulation/seed)
 capacity_seeds=("${seeds[@]/simulation\/seed/simulation/capacity_seed}")
 pytest=(/usr/bin/python3 -m pytest -c tests/pytest.ini)
 git init --quiet
