@@ -22,12 +22,20 @@ Rejected: probing `-late-1`, `-late-2` and so on without a listing, which stops 
 
 The model tester "readers" (find 3) showed a regression behind gateways that refuse a listing with 400, 401, 405, 501 or `NoSuchBucket`. Every permanent error of an S3 listing now leads to the probe. So does an HTML page with status 200, which no truncated listing resembles. Only this listing treats the page as final; for a job or the state log it may be an outage. The Python reader had taken a well-formed page for an empty listing, also in `find_outputs`. The probe is for the first late output that the reader was not given, so it finds `-late-2` too.
 
+The model tester "clients5" (on 46b7c4b) showed three more regressions:
+
+- Behind nginx with `location /BUCKET/`, Python died with `RecursionError` (find 4). nginx redirects botocore's `/BUCKET?list-type=2`, and botocore answers each redirect with a HeadBucket. Python now lists `/BUCKET/`, as the program does, and a redirect of HeadBucket ends the search for the region.
+- A gateway that answers listings with a redirect, 500, 507 or a JSON index failed the read (find 1). A redirect and 507 now lead to the probe in both readers. The others look like an outage, so they are retried; the read then continues with the warning that the search failed. A merge still waits, since its result lasts.
+- Python examined every sibling with the outputs' common prefix, and failed on a dead mount (find 6). It now selects by name first.
+
 ## Cost
 
-One listing for each parent directory of a read, limited on S3 to the names' common prefix, and one HEAD or `stat` for each late output.
+One listing for each parent directory of a read, limited on S3 to the names' common prefix, and one HEAD or `stat` for each late output. Behind a gateway that fails every listing, a read starts after 30 s of retries, and warns.
 
 ## Tests
 
 In `tests/integration/test_read_globs.py`, for both readers: `test_readers_name_the_late_outputs_that_they_were_not_given` and `test_reader_that_may_not_list_still_names_first_late_output`. On 1.2 neither got a warning. The bug had no script.
 
 `test_reader_behind_a_gateway_without_listings_names_first_late_output` failed before that change, and its script passes. `test_readers_probe_for_late_outputs` in `tests/integration/test_html_listing.py` has the HTML page, for which `read` failed after 30 s. The model tester "clients2" (find 15) found the Python reader's part independently, and its script passes.
+
+The tests in `tests/integration/test_late_output_search.py` failed before the last three changes. Only the tester's script covers the failing listing for `read`.

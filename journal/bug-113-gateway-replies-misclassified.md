@@ -1,8 +1,6 @@
 # Bug 113: a truncated reply counts as damage, and a gateway's 404 as absence
 
-State: partly fixed
-
-Known issue: Behind an S3 gateway that refuses listings and answers for an absent key with a status other than 403 or 404, `read` warns of a late output that does not exist, and the Python reader fails. Let the gateway pass listings and the store's errors on.
+State: fixed
 
 Found by the model testers "clients" (find 11) and "storage" (find 15), on 2b3457f.
 
@@ -29,7 +27,7 @@ At first any error counted as absence. The model tester "repairs3" (find 4) show
 
 Its finds 7 to 9: behind that gateway every Python read failed; Python did not repeat a truncated listing; and a gateway's page with status 200 in place of a range counted as damage. Python now repeats both, and [bug 187](bug-187-gateway-page-confirms-commit.md) has the rule for such pages. The three tests in `test_s3_clients.py` failed before.
 
-The model tester "review2" found a remainder, which is not attempted. Behind a gateway that refuses listings and answers for an absent key with 400, 405 or 410, `read` warns of a late output that does not exist, and Python fails (find 6, a regression). `test_gateway_that_refuses_absent_keys_invents_no_late_output` is an expected failure for it.
+The model tester "review2" (find 6, a regression) used a gateway that refuses listings and answers for an absent key with 400, 405 or 410. `read` warned of a late output that did not exist, and Python failed. Such a reply shows neither absence nor presence, so both readers now read the output, and warn that the search failed, with the reply. `test_gateway_that_refuses_absent_keys_invents_no_late_output` failed before.
 
 The model tester "clients3" (find 8, on 6491d93) showed that Python repeated neither a truncated listing that was its first request, nor a HEAD whose header ended early. Two tests in `test_s3_clients.py` failed before.
 

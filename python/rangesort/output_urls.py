@@ -14,6 +14,7 @@ from rangesort.storage import (Directory, Gateway404Error, S3Directory, Unsuppor
 
 LATE_OUTPUT_NAME = re.compile(r"(.*)-late-[0-9]*", re.DOTALL)
 POSIX_STAGING_NAME = re.compile(r"\.(.+)\.rangesort-[0-9A-Fa-f]{8,}", re.DOTALL)
+JOB_ID = re.compile(r"[0-9A-Fa-f]{8,}")
 UNFINISHED_MARKER_NAME = ".unfinished"
 PINNED_URL = re.compile(r"(.*)#job_id=([0-9A-Fa-f]{8,64}@[-0-9:.TZ]{1,64})", re.DOTALL)
 GLOB_CHARACTER = re.compile(r"[*?\[]")
@@ -28,20 +29,29 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
     """
     head, slash, pattern = os.fspath(glob).rstrip("/").rpartition("/")
     parent = open_directory(head + slash or ".")
+
+    def is_selected(name: str) -> bool:
+        return bool(name) and (_matches_pattern(name, pattern)
+                               or (name.startswith("_") and _matches_name(name, pattern)))
+
     staging_urls: dict[str, str] = {}  # By output name; empty without a POSIX staging directory.
+    skipped_names = set()
     # A job deletes its staging directory after it has published, so this order misses no output.
     if not _is_s3_url(parent.url):
-        for name in parent.list_directories("."):
-            match = POSIX_STAGING_NAME.fullmatch(name)
-            if match and _matches_pattern(match[1], pattern):
-                staging_urls[match[1]] = _join_url(parent, name)
-    for name in parent.list_directories(GLOB_CHARACTER.split(pattern)[0]):
+        for name in parent.list_directories(
+                ".", lambda name: is_selected(_parse_staging_name(name))):
+            if _matches_pattern(output_name := _parse_staging_name(name), pattern):
+                staging_urls[output_name] = _join_url(parent, name)
+            else:
+                skipped_names.add(output_name)
+    for name in parent.list_directories(GLOB_CHARACTER.split(pattern)[0], is_selected):
         if _matches_pattern(name, pattern):
             staging_urls.setdefault(name, "")
-        elif (name.startswith("_") and _matches_name(name, pattern)
-              and _has_file(parent, f"{name}/{MANIFEST_NAME}")):
-            warnings.warn(f"output={_join_url(parent, name)} is left out: a glob skips names that "
-                          "start with '_', so name it", OutputWarning, stacklevel=2)
+        elif _is_output(parent, name):
+            skipped_names.add(name)
+    for name in sorted(skipped_names, key=os.fsencode):
+        warnings.warn(f"output={_join_url(parent, name)} is left out: a glob skips names that "
+                      "start with '_', so name it", OutputWarning, stacklevel=2)
     urls = []
     for name in sorted(staging_urls, key=os.fsencode):
         url = _join_url(parent, name)
@@ -78,41 +88,67 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
         head, slash, name = url.rpartition("/")
         if head != "s3:/" and not is_late_output_url(name):
             first_names_by_parent[head + slash].append(name)
+    return [message for parent_url, first_names in first_names_by_parent.items()
+            for message in _check_parent(open_directory(parent_url), first_names, output_urls)]
+
+
+def _check_parent(parent: Directory, first_names: Sequence[str],
+                  output_urls: Sequence[str]) -> list[str]:
+    search_error: OSError | None = None
+    names, is_listed = [], False
+    try:
+        names = parent.list_directories(
+            os.path.commonprefix(first_names),
+            lambda name: is_late_output_url(name) and get_first_output_url(name) in first_names,
+            is_optional=True)
+        is_listed = True
+    except (FileNotFoundError, PermissionError, UnsupportedRequestError):
+        # A gateway may serve only objects.
+        names = [_get_next_late_name(parent, name, output_urls) for name in first_names]
+    except OSError as error:
+        search_error = error
     messages = []
-    for parent_url, first_names in first_names_by_parent.items():
-        parent = open_directory(parent_url)
+    for name in names:
+        url = _join_url(parent, name)
+        if (url if _is_s3_url(url) else os.path.realpath(url)) in output_urls:
+            continue
         try:
-            names = parent.list_directories(os.path.commonprefix(first_names), is_optional=True)
-            is_listed = True
-        except (FileNotFoundError, PermissionError, UnsupportedRequestError):
-            # A gateway may serve only objects.
-            names = [_get_next_late_name(parent, name, output_urls) for name in first_names]
-            is_listed = False
-        for name in names:
-            match, url = LATE_OUTPUT_NAME.fullmatch(name), _join_url(parent, name)
-            if not match or match[1] not in first_names or (
-                    url if _is_s3_url(url) else os.path.realpath(url)) in output_urls:
-                continue
-            try:
-                is_broken_link = os.path.islink(url) and not os.path.exists(url)
-                is_finished = is_broken_link or _has_file(parent, f"{name}/{MANIFEST_NAME}")
-            except PermissionError:
-                # S3 denies the request for an absent key to a client that may not list it.
-                is_finished = is_listed
-            except Gateway404Error:
-                if is_listed:
-                    raise
-                is_finished = False
-            if is_finished:
-                messages.append(f"output={_join_url(parent, match[1])} lacks the records of its "
-                                f"late output={url}: read both together")
+            is_broken_link = os.path.islink(url) and not os.path.exists(url)
+            is_finished = is_broken_link or _has_file(parent, f"{name}/{MANIFEST_NAME}")
+        except (PermissionError, Gateway404Error):
+            # S3 denies the request for an absent key to a client that may not list it.
+            is_finished = is_listed
+        except OSError as error:
+            is_finished = is_listed
+            search_error = search_error if is_listed else error
+        if is_finished:
+            messages.append(f"output={get_first_output_url(url)} lacks the records of its "
+                            f"late output={url}: read both together")
+    if search_error:
+        messages.append(f"the outputs in directory={parent.url} may be incomplete: the search for "
+                        f"their late outputs failed: {search_error}")
     return messages
+
+
+def _parse_staging_name(name: str) -> str:
+    """Returns the name of the output, or an empty string unless `name` is a staging directory's."""
+    return match[1] if (match := POSIX_STAGING_NAME.fullmatch(name)) else ""
 
 
 def _get_next_late_name(parent: Directory, first_name: str, output_urls: Sequence[str]) -> str:
     """Returns the first FIRST_NAME-late-N that is not in `output_urls`."""
     names = (f"{first_name}-late-{number}" for number in itertools.count(1))
     return next(name for name in names if _join_url(parent, name) not in output_urls)
+
+
+def _is_output(parent: Directory, name: str) -> bool:
+    """Whether the directory `name` has a manifest or, on S3, the staging directory of a job."""
+    try:
+        return _has_file(parent, f"{name}/{MANIFEST_NAME}") or (_is_s3_url(parent.url) and any(
+            parent.list_directories(f"{name}/_data/",
+                                    lambda path: JOB_ID.fullmatch(path.rpartition("/")[2]))))
+    except PermissionError:  # The glob does not need it.
+        return False
 
 
 def _find_s3_staging_url(parent: Directory, name: str) -> str | None:

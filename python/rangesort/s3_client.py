@@ -68,6 +68,20 @@ def _strip_web_identity_token(params: dict[str, str], **_: object) -> None:
     params["WebIdentityToken"] = params["WebIdentityToken"].strip()
 
 
+def _add_bucket_slash(request: Any, **_: object) -> None:
+    """The program lists /BUCKET/. A gateway that serves that path redirects botocore's /BUCKET."""
+    path, separator, query = request.url.partition("?")
+    request.url = f"{path.removesuffix('/')}/{separator}{query}"
+
+
+def _stop_region_search(response: Any, **_: object) -> None:
+    """botocore answers a redirect without a region with HeadBucket, even that of a HeadBucket."""
+    from botocore.exceptions import ClientError  # The optional dependency `s3`.
+
+    if response and response[0].status_code in range(300, 400):
+        raise ClientError(response[1], "HeadBucket")
+
+
 @contextlib.contextmanager
 def _translate_source_errors() -> Iterator[None]:
     """botocore passes on whatever a credential source raises, such as FileNotFoundError."""
@@ -117,6 +131,8 @@ def create_s3_client() -> Any:
     session.set_default_client_config(botocore.config.Config(proxies={}))
     session.register("provide-client-params.sts.AssumeRoleWithWebIdentity",
                      _strip_web_identity_token)
+    session.register("before-sign.s3.ListObjectsV2", _add_bucket_slash)
+    session.register("needs-retry.s3.HeadBucket", _stop_region_search)
     endpoint_url = _find_endpoint_url(session)
     _check_endpoint(endpoint_url)
     sources = session.get_component("credential_provider")

@@ -16,7 +16,7 @@ from rangesort.s3_client import create_s3_client, load_static_credentials
 RETRY_PERIOD_SECONDS = 30
 MAX_RETRY_DELAY_SECONDS = 2
 # The permanent errors other than 403 and 404.
-UNSUPPORTED_HTTP_STATUSES = {*range(400, 500), 501} - {403, 404, 408, 429}
+UNSUPPORTED_HTTP_STATUSES = {*range(300, 500), 501, 507} - {403, 404, 408, 429}
 
 Result = TypeVar("Result")
 # An endpoint that has never replied is probably mistyped, and gets only botocore's retries.
@@ -66,9 +66,11 @@ class Directory(Protocol):
     def read_range(self, path: str, offset_bytes: int, size_bytes: int) -> bytes:
         ...
 
-    def list_directories(self, name_prefix: str, is_optional: bool = False) -> list[str]:
-        """Returns the sorted names of the subdirectories that start with `name_prefix`. With
-        `is_optional`, a gateway's 404 raises UnsupportedRequestError instead of being retried."""
+    def list_directories(self, name_prefix: str, is_selected: Callable[[str], object],
+                         is_optional: bool = False) -> list[str]:
+        """Returns the sorted names of the selected subdirectories that start with `name_prefix`,
+        and accesses no other entry. With `is_optional`, a gateway's 404 raises
+        UnsupportedRequestError instead of being retried."""
 
 
 class PosixDirectory:
@@ -92,10 +94,11 @@ class PosixDirectory:
             file.seek(offset_bytes)
             return file.read(size_bytes)
 
-    def list_directories(self, name_prefix: str, is_optional: bool = False) -> list[str]:
+    def list_directories(self, name_prefix: str, is_selected: Callable[[str], object],
+                         is_optional: bool = False) -> list[str]:
         # A broken link may stand for a directory, so its reader has to fail.
         paths = [self._root / name for name in os.listdir(self._root)
-                 if name.startswith(name_prefix)]
+                 if name.startswith(name_prefix) and is_selected(name)]
         return sorted(path.name for path in paths if path.is_dir() or not path.exists())
 
     def _locate_file(self, path: str) -> Path:
@@ -160,10 +163,12 @@ class S3Directory:
 
         return self._retry_request(path, request_range) if size_bytes > 0 else b""
 
-    def list_directories(self, name_prefix: str, is_optional: bool = False) -> list[str]:
-        return sorted(entry["Prefix"][len(self._prefix):-1]
-                      for page in self._list_pages(name_prefix, is_optional, Delimiter="/")
-                      for entry in page.get("CommonPrefixes", ()))
+    def list_directories(self, name_prefix: str, is_selected: Callable[[str], object],
+                         is_optional: bool = False) -> list[str]:
+        names = (entry["Prefix"][len(self._prefix):-1]
+                 for page in self._list_pages(name_prefix, is_optional, Delimiter="/")
+                 for entry in page.get("CommonPrefixes", ()))
+        return sorted(filter(is_selected, names))
 
     def list_files(self, path_prefix: str) -> list[str]:
         """Returns the paths of the objects, at any depth, that start with `path_prefix`. Empty

@@ -64,6 +64,23 @@ Result<std::optional<std::string>> find_s3_staging_url(const std::string& output
 
 Result<std::vector<GlobMatch>> find_matches(const std::string& glob);
 
+// Returns OK if `output_url` has a staging directory or a manifest. A job deletes the first after
+// it has published the second.
+Status check_output_started(const std::string& output_url) {
+  input::ListingBudget budget;
+  RS_ASSIGN_OR_RETURN(const auto reader, input::DirectoryReader::create(output_url, budget));
+  const bool is_s3 = is_s3_url(output_url);
+  const auto is_staging = [&](const std::string& name) {
+    return is_s3 ? input::is_job_id(name)
+                 : input::parse_staging_name(name) == storage::get_base_name(output_url);
+  };
+  const Result<input::Entries> entries = reader->read_entries(
+      is_s3 ? output_url + "/_data" : storage::get_parent_url(output_url),
+      {.is_selected = is_staging, .is_shallow = true, .needs_only_names = true});
+  RS_RETURN_IF_ERROR(keep_outage(entries.status()));
+  return entries.ok() && !entries->empty() ? Status() : check_manifest_exists(output_url);
+}
+
 // Adds the outputs that `glob` would match if it did not skip `hidden_url`, whose name starts
 // with an underscore.
 Status add_hidden_matches(const std::string& glob, const std::string& hidden_url,
@@ -72,13 +89,18 @@ Status add_hidden_matches(const std::string& glob, const std::string& hidden_url
   for (auto count = std::ranges::count(hidden_url, '/'); count >= 0; --count) {
     offset = std::min(glob.find('/', offset), glob.size()) + 1;
   }
+  // A pattern may match the name of a staging directory, but not that of its output.
+  if (!input::matches_pattern(storage::get_base_name(glob.substr(0, offset - 1)),
+                              storage::get_base_name(hidden_url))) {
+    return absl::OkStatus();
+  }
   const std::string rest = glob.substr(offset - 1);
   std::vector<GlobMatch> candidates = {{hidden_url + rest}};
   if (rest.find_first_of(input::kGlobCharacters) != std::string::npos) {
     RS_ASSIGN_OR_RETURN(candidates, find_matches(hidden_url + rest));
   }
   for (const GlobMatch& candidate : candidates) {
-    Status status = check_manifest_exists(candidate.url);
+    Status status = check_output_started(candidate.url);
     if (absl::IsUnavailable(status)) return status;
     if (status.ok()) matches.push_back({.url = candidate.url, .is_hidden = true});
   }
@@ -118,9 +140,15 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
         return absl::OkStatus();
       }));
   std::erase_if(matches, [](const GlobMatch& match) { return match.url.empty(); });
+  std::set<std::string> hidden_urls;
   for (const proto::SkippedFile& file : expansion.skipped_files) {
-    if (!storage::get_base_name(file.url()).starts_with('_')) continue;
-    RS_RETURN_IF_ERROR(add_hidden_matches(glob, file.url(), matches));
+    const std::string entry_name = storage::get_base_name(file.url());
+    const std::string name = input::parse_staging_name(entry_name).value_or(entry_name);
+    const std::string url = storage::join_url(storage::get_parent_url(file.url()), name);
+    if (name.starts_with('_') && !staging_urls.contains(url)) hidden_urls.insert(url);
+  }
+  for (const std::string& url : hidden_urls) {
+    RS_RETURN_IF_ERROR(add_hidden_matches(glob, url, matches));
   }
   return matches;
 }
@@ -251,8 +279,10 @@ Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs) {
   const std::set<std::string> named_urls(output_urls.begin(), output_urls.end());
   std::vector<std::string> warnings;
   for (const auto& [parent_url, first_urls] : first_urls_by_parent) {
-    RS_ASSIGN_OR_RETURN(const auto late_urls,
-                        input::list_late_output_urls(parent_url, first_urls, named_urls));
+    Status search_error;
+    RS_ASSIGN_OR_RETURN(
+        const auto late_urls,
+        input::list_late_output_urls(parent_url, first_urls, named_urls, &search_error));
     for (const std::string& url : late_urls) {
       if (named_urls.contains(url) ||
           named_urls.contains(storage::normalize_url(url).value_or(url))) {
@@ -262,6 +292,11 @@ Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs) {
           fmt::format("output={} lacks the records of its late output={}: read both together",
                       get_first_output_url(url), url));
     }
+    if (search_error.ok()) continue;
+    warnings.push_back(
+        fmt::format("the outputs in directory={} may be incomplete: the search for their late "
+                    "outputs failed: {}",
+                    parent_url, get_message(search_error)));
   }
   return warnings;
 }

@@ -29,7 +29,8 @@ std::vector<std::string> list_output_paths(const std::string& output_url,
 
 Result<std::vector<std::string>> list_late_output_urls(const std::string& parent_url,
                                                        const std::set<std::string>& first_urls,
-                                                       const std::set<std::string>& named_urls) {
+                                                       const std::set<std::string>& named_urls,
+                                                       Status* search_error) {
   const auto is_selected = [&](const std::string& name) {
     const std::string url = storage::join_url(parent_url, name);
     return is_late_output_url(url) && first_urls.contains(std::string(get_first_output_url(url)));
@@ -59,6 +60,8 @@ Result<std::vector<std::string>> list_late_output_urls(const std::string& parent
       while (named_urls.contains(fmt::format("{}{}{}", url, kLateOutputInfix, number))) ++number;
       candidates.push_back(fmt::format("{}{}{}", url, kLateOutputInfix, number));
     }
+  } else if (search_error != nullptr) {
+    *search_error = entries.status();
   } else {
     return entries.status();
   }
@@ -68,6 +71,10 @@ Result<std::vector<std::string>> list_late_output_urls(const std::string& parent
     if (absl::IsNotFound(status) || (!entries.ok() && (absl::IsPermissionDenied(status) ||
                                                        storage::is_gateway_404_error(status))))
       continue;
+    if (!status.ok() && !entries.ok() && search_error != nullptr) {
+      *search_error = status;
+      continue;
+    }
     urls.push_back(std::move(url));
   }
   return urls;

@@ -235,6 +235,25 @@ def test_glob_names_the_output_that_it_skips_for_its_underscore(cluster, storage
     assert (len(result.stdout), result.stderr) == (50 * 100, "")
 
 
+@pytest.mark.all_storages
+def test_glob_names_an_unfinished_output_that_it_skips_for_its_underscore(cluster, storage):
+    cluster.start(1)
+    url = publish_night(cluster, "x/a", make_records(50))
+    storage.write_file("sorted/x/_logs/_data/day/a.txt", b"no output")
+    jobs = [create_night(storage, name, make_records(50, seed=3), "--prepare")
+            for name in ("x/_urgent", "_y/a")]
+    job_ids = [cluster.run_job(job)["job_id"] for job in jobs]
+    glob_url = storage.get_url("sorted/x/*")
+    [warning] = cluster.run_command("read", glob_url).stderr.splitlines()
+    assert f"output={get_output_url(jobs[0])} is left out" in warning
+    assert call_with_warnings(rangesort.find_outputs, glob_url) == ([url], [warning])
+    for glob in ("sorted/*/a", "sorted/*/a*"):
+        assert get_output_url(jobs[1]) in cluster.run_command("read", storage.get_url(glob)).stderr
+    assert cluster.run_command("read", storage.get_url("sorted/x/*a*")).stderr == ""
+    cluster.run_client("cancel", job_ids[0])
+    wait_until(lambda: cluster.run_command("read", glob_url).stderr == "", "the job's cleanup")
+
+
 def test_night_that_is_a_symbolic_link_hides_no_output(cluster, storage):
     cluster.start(1)
     finished = create_night(storage, "03-01", make_records(50))
