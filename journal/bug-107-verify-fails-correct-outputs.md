@@ -30,6 +30,8 @@ The model tester "clients2" found two wrong acceptances that these fixes had cau
 
 Its find 11 was a refusal of a month whose nights had omitted more files than the merge's own `--max-bad-files`. The listing now allows as many as the manifest names; `test_merge_is_verified_with_the_bad_files_that_its_nights_omitted` failed before.
 
+The model tester "clients5" (on 46b7c4b) found a false failure of a late output whose night was moved or copied (find 5). An excluded output is now taken from the new directory if it is there. Its find 7 was input on an unknown FUSE mount, whose refusal advised an option that `verify` lacked; `verify` now takes `--include`. Ignoring the cache was rejected, since a hidden late file would pass. `test_late_output_is_verified_in_another_directory` and `test_verify_lists_input_on_a_mount_of_an_unknown_type_on_request` failed before.
+
 ## Cost
 
 None beyond that of bug 19. An archive with another layout still needs its omitted files left out of `--input`.

@@ -146,10 +146,12 @@ Result<console::ExitStatus> run_generate(const CommandOptions& options) {
 Result<console::ExitStatus> run_verify(const CommandOptions& options) {
   tools::VerifyOptions verify{.output_url = options.job.output_url,
                               .is_output_only = options.is_output_only};
+  client::InputPaths paths;
   for (const std::string& url : options.job.input_urls) {
-    RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(),
-                        client::resolve_input_url("--input", url));
+    RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(), paths.add_input("--input", url));
   }
+  RS_ASSIGN_OR_RETURN(verify.include_patterns,
+                      paths.resolve_patterns("--include", options.job.include_patterns));
   RS_ASSIGN_OR_RETURN(const tools::VerifyReport report,
                       tools::verify_output(verify, make_task_runner(options.client, "verify")));
   for (const std::string& notice : report.notices) console::print_notice(notice);

@@ -313,6 +313,9 @@ void declare_verify(OptionSet& set, CommandOptions& options) {
   CLI::Option* input =
       set.add_strings({"--input", "URL", "Input to compare with (default: the job's input files)"},
                       options.job.input_urls);
+  set.add_strings({"--include", "GLOB", "Accept such files or mount points in --input"},
+                  options.job.include_patterns)
+      ->needs(input);
   set.add_flag("--output-only", "Check the output against its manifest, without the input",
                options.is_output_only)
       ->excludes(input);

@@ -9,6 +9,7 @@
 #include "input/file_names.h"
 #include "input/input_listing.h"
 #include "output/input_list.h"
+#include "output/relocation.h"
 #include "storage/url.h"
 
 namespace rangesort::tools {
@@ -60,6 +61,19 @@ void add_covered_outputs(output::InputList& list) {
   }
 }
 
+// An excluded output may have been moved or copied together with the one at `output_url`.
+void relocate_exclusions(const std::string& output_url, output::InputList& list) {
+  const output::Relocation relocation(output_url, list);
+  const auto relocate_url = [&](std::string& url) {
+    std::string new_url = relocation.relocate_url(url);
+    if (new_url != url && !absl::IsNotFound(output::read_manifest(new_url).status())) {
+      url = std::move(new_url);
+    }
+  };
+  std::ranges::for_each(*list.options.mutable_excluded_output_urls(), relocate_url);
+  std::ranges::for_each(*list.options.mutable_series_output_urls(), relocate_url);
+}
+
 // Without an exclusion, more records are expected, so this cannot hide a missing one.
 void remove_deleted_outputs(proto::InputOptions& options, VerifyReport& report) {
   for (const std::string& url : std::exchange(*options.mutable_excluded_output_urls(), {})) {
@@ -104,8 +118,11 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   RS_RETURN_IF_ERROR(keep_outage(list.status()));
   if (list.ok()) {
     add_covered_outputs(*list);
+    relocate_exclusions(options.output_url, *list);
     *request.mutable_input_options() = std::move(list->options);
   }
+  request.mutable_input_options()->mutable_include_patterns()->Add(options.include_patterns.begin(),
+                                                                   options.include_patterns.end());
   remove_deleted_outputs(*request.mutable_input_options(), report);
   // A merge inherits more omitted files than it may omit. Any other bad file is a problem below.
   request.mutable_input_options()->set_max_bad_file_count(std::max<uint64_t>(

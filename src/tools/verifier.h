@@ -11,9 +11,10 @@
 namespace rangesort::tools {
 
 struct VerifyOptions {
-  std::string output_url;               // Absolute.
-  std::vector<std::string> input_urls;  // Absolute. Empty: the manifest's input list.
-  bool is_output_only = false;          // No input file is read.
+  std::string output_url;                     // Absolute.
+  std::vector<std::string> input_urls;        // Absolute. Empty: the manifest's input list.
+  bool is_output_only = false;                // No input file is read.
+  std::vector<std::string> include_patterns;  // For input_urls, beside those of the job.
 };
 
 struct VerifyReport {

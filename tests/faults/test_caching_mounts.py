@@ -67,6 +67,16 @@ def test_mount_of_an_unknown_type_is_listed_only_on_request(cluster, storage, re
     check_output(job)
 
 
+def test_verify_lists_input_on_a_mount_of_an_unknown_type_on_request(cluster, storage):
+    job = create_job(storage, make_records(1000), file_count=1)
+    cluster.start(1)
+    cluster.run_job(job)
+    cluster.prefix = mount_storage(cluster, options=["subtype=rclone"])
+    arguments = ["verify", storage.get_url(job.output), "--input", storage.get_url("input")]
+    assert f"--include {storage.root}" in cluster.run_command(*arguments, expected_status=2).stderr
+    cluster.run_command(*arguments, "--include", storage.root)
+
+
 def test_accepted_mount_point_applies_to_the_late_files_of_a_preceding_night(cluster, storage):
     namespace = cluster.enter_context(Namespace("mount"))
     cluster.prefix = namespace.prefix

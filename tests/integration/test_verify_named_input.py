@@ -1,6 +1,7 @@
 """`verify --input` judges the named files by their content, wherever they are now."""
 
 import json
+import shutil
 
 import pytest
 
@@ -184,3 +185,18 @@ def test_skipped_copy_that_was_sorted_later_counts(tree):
     tree.sort(["next/a.dat"], "copy", ["next/a.dat"])
     tree.sort(["day", "next-day", "copy"], "month", ["in/a.dat", "next/b.dat", "next/a.dat"], KEEP)
     assert verify_output(tree, "month", "in", "next")["input_record_count"] == 150
+
+
+@pytest.mark.parametrize("change", ["copied", "moved", "moved alone"])
+def test_late_output_is_verified_in_another_directory(tree, storage, change):
+    tree.sort(["in"], "sorted/01", ["in/a.dat"])
+    tree.write_files("in/b.dat")
+    tree.sort(["in"], "sorted/01-late-1", ["in/b.dat"],
+              ["--exclude-sorted", tree.get_url("sorted/01")])
+    shutil.copytree(storage.root / "sorted", storage.root / "backup")
+    for path in {"copied": [], "moved": ["sorted"],
+                 "moved alone": ["sorted/01-late-1", "backup/01"]}[change]:
+        storage.delete_directory(path)
+    assert verify_output(tree, "backup/01-late-1", "in")["input_record_count"] == 50
+    tree.write_files("in/c.dat")
+    verify_output(tree, "backup/01-late-1", "in", expected_status=1)
