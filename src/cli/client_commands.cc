@@ -145,9 +145,17 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   if (options.dry_run) return console::run_dry_run(client, request, options.client.json);
   console::JobMonitor monitor(client);
   RS_RETURN_IF_ERROR(monitor.submit_job(request));
-  if (!options.detach) {
+  if (options.detach && monitor.needs_confirmation()) {
+    console::print_notice(
+        "waiting despite --detach: the job publishes an earlier commit, whose input differs");
+  }
+  if (!options.detach || monitor.needs_confirmation()) {
     client.retry_without_limit();
-    return monitor.report_outcome(monitor.wait_for_end(), options.client.json, kDetachedMessage);
+    const console::ExitStatus exit_status =
+        monitor.report_outcome(monitor.wait_for_end(), options.client.json, kDetachedMessage);
+    if (!options.detach || options.client.json || exit_status != console::ExitStatus::kSuccess) {
+      return exit_status;
+    }
   }
   if (options.client.json) {
     console::print_json(monitor.get_job());

@@ -32,6 +32,8 @@ class JobMonitor {
   ExitStatus report_outcome(const Status& status, bool json, std::string_view next_step) const;
 
   const proto::JobStatus& get_job() const { return job_; }  // The last status received.
+  // Whether only wait_for_end can tell if the job answers the submission.
+  bool needs_confirmation() const { return needs_confirmation_; }
 
  private:
   // A reason can change with every retry, since it names the file, so changes are printed less and
