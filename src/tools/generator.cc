@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <memory>
 #include <numeric>
-#include <ranges>
 #include <set>
 
 #include "base/sizes.h"
@@ -137,7 +136,7 @@ Result<std::vector<std::string>> prepare_directories(const std::string& url,
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files, storage->list_files(url));
   const std::string marker_url = get_marker_url(url, tasks);
   const bool has_marker = std::ranges::count(files, marker_url, &storage::FileInfo::url) > 0;
-  std::vector<std::string> temporary_urls = {marker_url};
+  std::vector<std::string> temporary_urls;
   std::vector<std::string> stale_marker_urls;
   for (const storage::FileInfo& file : files) {
     const std::string name = storage::get_base_name(file.url);
@@ -162,6 +161,7 @@ Result<std::vector<std::string>> prepare_directories(const std::string& url,
   }
   const Status status = storage->create_if_absent(marker_url, "");
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  temporary_urls.push_back(marker_url);
   return temporary_urls;
 }
 
@@ -281,7 +281,7 @@ Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
                       prepare_directories(options.output_url, tasks));
   RS_RETURN_IF_ERROR(write_files(options.output_url, tasks, run_tasks));
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(options.output_url));
-  for (const std::string& url : temporary_urls | std::views::reverse) {
+  for (const std::string& url : temporary_urls) {
     // A writer needs no permission to delete, and a job skips these hidden files.
     RS_RETURN_IF_ERROR(keep_outage(storage->delete_file(url)));
   }
