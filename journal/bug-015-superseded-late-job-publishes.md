@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. An excluded manifest that is briefly unreadable after a takeover or an outage in a job's commit leaves a correct output with a permanent warning; ignore it if the excluded output is unchanged, or sort that night again.
+Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -69,12 +69,10 @@ commit. The last has `ReplacedExclusionWithdrawsOnlyAnAbortableDecision`. The sc
 gets `commit_unknown` and a refused `cancel`, and then waits in vain for a cleanup. The others pass.
 
 The model tester "commit2" also found that an excluded manifest that was merely unreadable after a takeover
-discarded all ranges. Such a decision is now completed with an `input_warning` on either storage.
-
-The model tester "final2" showed on bfb08d1 that this warning stays after the manifest is readable
-again, because it is part of the published manifest (find 6). That is open: a repair needs the commit
-to wait for the excluded manifest, and was not attempted. The expected failure is
-`test_exclusion_that_was_briefly_unreadable_leaves_no_warning`.
+discarded all ranges. Such a decision was then completed with an `input_warning`, which is part of the
+manifest and so stayed after the excluded one was readable again (model tester "final2", find 6). It could
+also publish a superseded job. An unreadable manifest now justifies neither a withdrawal nor a publication:
+the job ends with `commit_unknown` and keeps its ranges, until that output is repaired or deleted.
 
 The model tester "commit4" found three more faults after a takeover within the commit:
 
@@ -92,10 +90,17 @@ published, and both cases of `test_cleanup_keeps_the_input_list_of_a_moved_empty
 `test_decision_is_published_if_its_night_returns_during_the_stop` has find 7 without its 30 s of retries, and so
 fails on the earlier code for bug 187. The scripts of all three finds pass.
 
+## Still open
+
+On S3, a decision of release 1.2 or earlier is published with a warning. Its PUT may be on its way and
+cannot be aborted, so the only other choices are a failure that the PUT can undo (tried; commit3, find 7) and
+a job that can never be cancelled. The expected failure is
+`test_decision_of_release_1_2_is_not_published_without_its_night`.
+
 ## Cost
 
 A commit that waits over 2 s lists the input and the output again, compares changed files again, and
-logs another decision.
+logs another decision. A decided job whose excluded manifest is unreadable needs a repeat of its command.
 
 At the submission, one more listing for each named output, and one more read of its manifest and of
 those of its late outputs; at the commit, one read of each. Deleting an excluded output now fails a
@@ -107,15 +112,17 @@ job until its commit, as it already did until its seal. The request gains an opt
 `test_late_job_fails_if_another_late_output_has_taken_its_file`: the job succeeded before the fix.
 `test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files` covers the recovery. The original
 script passes with the restored backup. With `--running`, it waits for a third job, which the
-nightly command now submits only after the late job has ended. With that wait replaced by a pause,
-both such forms pass on 6491d93.
+nightly command now submits only after the late job has ended. With a wait for that command's
+`waiting for job_id` in its place, both such forms pass on release 1.3: no record is held twice.
 
 `test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits` and
 `test_old_leader_does_not_publish_a_superseded_job` found a published output
 before the later fixes.
 
 `test_successor_deletes_no_file_of_a_late_output_whose_manifest_was_moved` found the files deleted;
-`test_unreadable_exclusion_discards_no_decided_range` found the job failed. On S3,
+`test_unreadable_exclusion_discards_no_decided_range` found the ranges discarded. That test and
+`test_refused_read_of_an_excluded_manifest_withdraws_no_decision` required the publication with a warning; they
+now require `commit_unknown`, and then a success without a warning or a rerun. On S3,
 `test_paused_leader_does_not_publish_a_superseded_job` and
 `test_delayed_request_does_not_publish_a_cancelled_job` found the job published. They replace
 `test_decision_that_an_old_leader_can_publish_is_not_withdrawn`, which required that publication.

@@ -133,8 +133,12 @@ def test_refused_read_of_an_excluded_manifest_withdraws_no_decision(cluster, sto
     rule = proxy.add_rule(r"^GET \S*/night/_manifest\.json",
                           itertools.repeat(make_error_action(400, "BadRequest")))
     cluster.start_coordinator()
-    cluster.wait_for_job(job_id)
+    assert cluster.wait_for_job(job_id, expected_status=3)["error"]["code"] == "commit_unknown"
     assert rule.match_count > 0
+    cluster.run_client("cancel", job_id, expected_status=1)
+    proxy.rules.clear()
+    status = cluster.run_client("wait", "--resume-commit", job_id)
+    assert not status["input_warning"] and status["reduces"]["reruns"] == 0
     check_output(late)
 
 

@@ -181,10 +181,33 @@ def test_unreadable_exclusion_discards_no_decided_range(cluster, storage):
     late = create_late_job(cluster)
     leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
     leader.kill()
+    manifest = storage.read_file("night/_manifest.json")
     storage.write_file("night/_manifest.json", b"{")
     cluster.start_coordinator()
-    assert "night/_manifest.json" in cluster.wait_for_job(job_id)["input_warning"]
+    error = cluster.wait_for_job(job_id, expected_status=3)["error"]
+    assert error["code"] == "commit_unknown" and "night/_manifest.json" in error["message"]
+    check_no_output(late)
+    storage.write_file("night/_manifest.json", manifest)
+    cluster.start(1)
+    status = cluster.run_job(late)
+    assert (status["job_id"], status["reduces"]["reruns"]) == (job_id, 0)
+    assert "warning" not in cluster.run_command("read", storage.get_url(late.output)).stderr
     check_output(late, is_cleaned_up=False)
+
+
+def test_job_whose_unreadable_exclusion_is_deleted_can_be_cancelled(cluster, storage):
+    late = create_late_job(cluster)
+    leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
+    leader.kill()
+    storage.write_file("night/_manifest.json", b"{")
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id, expected_status=3)
+    cluster.start(1)
+    storage.delete_directory("night")
+    status = cluster.run_client("wait", "--resume-commit", job_id, expected_status=1)
+    assert status["error"]["code"] == "input_changed"
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
+    check_no_output(late)
 
 
 def test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files(cluster, storage):

@@ -1,20 +1,40 @@
-"""Open bugs of commits that were decided before a takeover."""
+"""The open part of bug 15: a decision of release 1.2 cannot be withdrawn on S3."""
 
+import pytest
+import xxhash
+
+from support.checker import is_published
 from support.commits import create_late_job, pause_leader_in_publication
 from support.known_bug import expect_bug, mark_known_bug
 
+IS_ABORTABLE = b"\x90\x0d\x01"  # Field 210 of CommitDecision.
+
+
+def convert_decision_to_release_1_2(storage):
+    """Clears is_abortable, and deletes the later segments, which hold this one's checksum."""
+    for path in sorted(storage.list_files("state"), reverse=True):
+        content = storage.read_file(path)
+        if not path.endswith(".segment"):
+            continue
+        start, field, end = content[16:].rpartition(IS_ABORTABLE)
+        if field:
+            payload = start + IS_ABORTABLE[:-1] + b"\0" + end
+            checksum = xxhash.xxh3_64_intdigest(payload, int.from_bytes(content[4:8], "little"))
+            storage.write_file(path, content[:8] + checksum.to_bytes(8, "little") + payload)
+            return
+        storage.delete_file(path)
+    pytest.fail("no segment has a commit decision")
+
 
 @mark_known_bug(15)
-def test_exclusion_that_was_briefly_unreadable_leaves_no_warning(cluster, storage):
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_decision_of_release_1_2_is_not_published_without_its_night(cluster, storage):
     late = create_late_job(cluster)
     leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
     leader.kill()
-    manifest = storage.read_file("night/_manifest.json")
-    storage.write_file("night/_manifest.json", b"{")
+    convert_decision_to_release_1_2(storage)
+    storage.delete_directory("night")
     cluster.start_coordinator()
-    assert cluster.wait_for_job(job_id)["state"] == "succeeded"
-    storage.write_file("night/_manifest.json", manifest)
-    cluster.run_job(late)
-    result = cluster.run_command("read", storage.get_url(late.output))
+    cluster.wait_for_job(job_id, expected_status=None)
     with expect_bug():
-        assert "warning" not in result.stderr
+        assert not is_published(late)

@@ -14,14 +14,18 @@ inline Status find_exclusion_change(const OutputResult& check) {
   return make_path_error(StatusCode::kAlreadyExists, url, "another output now holds input={}", url);
 }
 
-// Whether `change` withdraws the job's logged decision. That discards the job's work, which an
-// unreadable manifest does not justify. A decision without ranges can repeat no record.
+// An unreadable manifest may be unchanged, so it justifies neither a withdrawal nor a publication.
+inline bool is_confirmed_change(const Status& change) {
+  return get_attached_reason(change) == kReasonNoManifest || absl::IsFailedPrecondition(change) ||
+         absl::IsAlreadyExists(change);
+}
+
+// Whether `change` withdraws the job's logged decision, which discards the job's work. A decision
+// without ranges can repeat no record.
 inline bool withdraws_decision(const proto::JobRecord& job, const Status& change) {
   const bool is_final = proto::is_published_in_place(job) &&
                         (!job.has_abortable_decision() || job.accepted_files().empty());
-  return job.commit_decided() && !is_final &&
-         (get_attached_reason(change) == kReasonNoManifest || absl::IsFailedPrecondition(change) ||
-          absl::IsAlreadyExists(change));
+  return job.commit_decided() && !is_final && is_confirmed_change(change);
 }
 
 // Whether the job's next kPrepare withdraws its decision. On a store the decision stays: its

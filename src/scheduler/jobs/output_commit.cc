@@ -212,6 +212,15 @@ void OutputCommit::handle_check(const OutputResult& check) {
     }
     return;
   }
+  // The decision stays, so the job ends with commit_unknown, and keeps its ranges.
+  if (!change.ok() && !is_confirmed_change(change)) {
+    job_.error = proto::create_job_error(
+        proto::ErrorCode::kInputUnreadable,
+        fmt::format("an output in --exclude-sorted is unreadable: {}; repair or delete that output",
+                    get_message(change)),
+        get_attached_path(change));
+    return;
+  }
   // The seal has confirmed the input, so this listing only informs the user.
   late_files_.Clear();
   if (check.input_changes.ok()) {
@@ -227,8 +236,8 @@ void OutputCommit::handle_check(const OutputResult& check) {
   }
   if (!change.ok()) {
     late_files_.set_input_warning(fmt::format(
-        "--exclude-sorted has changed or become unreadable since the commit decision: {}; delete "
-        "this output if its files were sorted again or withdrawn",
+        "--exclude-sorted has changed since the commit decision: {}; delete this output if its "
+        "files were sorted again or withdrawn",
         get_message(change)));
   }
   listing_expiry_time_ = check.listing_expiry_time;
