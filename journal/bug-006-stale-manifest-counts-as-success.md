@@ -27,10 +27,7 @@ removed. A found manifest was compared only by the job id, which a continued job
   what to delete.
 
 Another job's manifest still withdraws the commit, since the job could otherwise never be cancelled.
-The comparison covers the case that this manifest is deleted again.
-
-Rejected: discarding the old leader's assembly on POSIX. A leader that is paused just before it
-creates the assembly is not stopped by that, and S3 has none.
+Its publishers are stopped first: see [bug 39](bug-039-stale-manifest-revives-deleted-output.md).
 
 ## Cost
 
@@ -44,4 +41,8 @@ and does not expire until they are moved and the command is repeated. The protoc
 `test_repeated_command_publishes_the_decided_commit_and_compares_it` and
 `test_stale_manifest_that_lists_a_revoked_range_fails_the_job` (the job succeeded).
 `OutputCommitTest.ForeignDataAfterATakeoverKeepsTheDecidedFiles` now names the foreign manifest, and
-`ForeignDataWithoutAManifestKeepsTheDecision` covers the other case. The original scripts pass.
+`ForeignDataWithoutAManifestKeepsTheDecision` covers the other case.
+
+The original script of find 1 passes. That of find 3 stops in its set-up, because it waits for a PUT of the
+manifest, which is now a multipart upload. With the completion in its place, it passes on release 1.3: the
+other input is refused, and with `--lost-range` the job fails.

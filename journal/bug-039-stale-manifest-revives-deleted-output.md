@@ -97,8 +97,9 @@ A job that finds another manifest, or an unlogged publication, takes three more 
 The tests with `permit` in their names, and `test_decision_stays_until_its_publishers_are_stopped`, cover the new
 mechanism. The scripts of all eight finds pass.
 
-The original scripts of this bug and of bug 6 wait for a PUT of the manifest, so three of their forms
-now stop in their set-up. With the completion in its place, all pass.
+The original script takes any PUT of the manifest for its creation, but that is now the upload's part.
+It therefore stops in its set-up, and with `--delayed-put` delays the wrong request. With the completion in
+place of the PUT, both forms pass on release 1.3: the deleted output stays empty.
 
 The fault tests that altered the manifest's PUT now alter its completion, and those for a range's
 upload name a range, so that the probe does not take their faults.
