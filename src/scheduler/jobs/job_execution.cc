@@ -1,5 +1,7 @@
 #include "scheduler/jobs/job_execution.h"
 
+#include <algorithm>
+
 #include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
@@ -279,7 +281,12 @@ size_t JobExecution::count_runs_on(WorkerIndex index) {
 }
 
 bool JobExecution::needs_worker(const Worker& worker) const {
-  return maps_ && (maps_->is_awaiting_runs() || maps_->needs_holder(worker));
+  if (maps_ && (maps_->is_awaiting_runs() || maps_->needs_holder(worker))) return true;
+  return job_.job.phase() == proto::COMMIT &&
+         commit_.get_state() <= OutputCommit::State::kVerifying &&
+         std::ranges::none_of(job_.cluster.workers.get_workers(), [&](const Worker& other) {
+           return is_usable_worker(job_.cluster, other);
+         });
 }
 
 double JobExecution::compute_progress() {

@@ -71,7 +71,7 @@ bool SlotAllocator::has_free_slot(const Worker& worker) const {
 std::vector<const Worker*> SlotAllocator::list_candidates() const {
   std::vector<std::tuple<uint32_t, uint32_t, uint64_t, uint32_t, WorkerIndex>> entries;
   for (const Worker& worker : cluster_.workers.get_workers()) {
-    if (!cluster_.is_responsive(worker.index) || worker.draining) continue;
+    if (!cluster_.is_responsive(worker.index) || !accepts_tasks(worker)) continue;
     const bool has_lasting_result = kind_ == proto::MAP_TASK || kind_ == proto::REDUCE_TASK;
     if (has_lasting_result && !cluster_.workers.is_join_durable(worker)) continue;
     const Usage usage = compute_usage(worker);

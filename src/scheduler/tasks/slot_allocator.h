@@ -14,6 +14,10 @@ class SlotAllocator {
   SlotAllocator(const Cluster& cluster, proto::TaskKind kind, TaskMemory memory)
       : cluster_(cluster), kind_(kind), memory_(memory) {}
 
+  // A draining worker still reads ranges back, so that a job can end after its last reduce.
+  bool accepts_tasks(const Worker& worker) const {
+    return !worker.draining || (kind_ == proto::VERIFY_TASK && !worker.was_told_to_exit);
+  }
   // Whether the task fits the worker when it is idle.
   bool fits_arena(const Worker& worker) const;
   bool has_free_slot(const Worker& worker) const;

@@ -131,7 +131,7 @@ bool TaskSet::can_await_larger_worker(uint32_t task_index) const {
 
 Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
   const Health& health = cluster_.health.get_health(worker.index);
-  if (!health.is_responsive() || worker.draining || !slots_.fits_arena(worker) ||
+  if (!health.is_responsive() || !slots_.accepts_tasks(worker) || !slots_.fits_arena(worker) ||
       std::ranges::count(get_attempts(task_index), worker.index, &Attempt::worker_index) != 0) {
     return Rating::kUnable;
   }
@@ -155,6 +155,7 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
   if (lacks_arena(worker, task_index)) {
     rating = can_await_larger_worker(task_index) ? Rating::kSuspended : Rating::kLastResort;
   }
+  if (worker.draining) rating = std::max(rating, Rating::kLastResort);
   return std::max(rating, policy_.rate_worker(worker, task_index));
 }
 
