@@ -26,6 +26,8 @@ Rejected:
 
 The model tester "readers" (find 8) showed that a late output that is a symbolic link counted under its target's name. Either name now makes it late.
 
+The model tester "clients5" (find 14, on 46b7c4b) showed that an empty first output put all late records into shard 0. If every first output is empty, the oldest late output with records now decides; it has no earlier record to move. The case `empty` of `test_late_output_moves_no_record_to_another_shard` had empty shards before. Its script passes.
+
 ## Cost
 
 A script that shards a glob of several outputs must expand it first. Shards are uneven if a late output is large and has other keys than its night. With a late output, each boundary costs one more search in each output. No format changes.

@@ -28,6 +28,8 @@ The model tester "merges" (find 6) showed that a month's older `b.dat` hid the o
 
 The model tester "warnings2" (find 1) showed a regression: releases 1.1 and 1.2 could not read an output with 40,000 late files, because they keep an unknown member in memory, up to 32 MiB. `late_file_details` now ends at 24 MiB by their count, which is about 17,000 files. Any further file is only in `late_files`, and readers treat it as one that 1.2 listed: they cannot recognize it by its version, or as a copy. A file of its own was rejected, since it would change the layout of an output. `docs/manifest.schema.json` now has the member.
 
+The model tester "clients5" (find 13, on 46b7c4b) replaced a night by its merge with its late output, which stayed. A further merge listed that output's sources as late, although it held them. It now skips a source that the night has in the same version. `test_merge_does_not_report_a_late_output_that_its_night_holds` failed before, and the script passes.
+
 ## Cost
 
 The commit of a month's merge lists every night's input directory that still exists, not only the first night's, and reads only files that match no source by version. The manifest and the job's record have optional new fields; no format version changes. A merge that 1.2 published keeps its empty lists.

@@ -1,6 +1,8 @@
 # Bug 45: reading a night's first output alone does not warn that late outputs exist
 
-State: fixed
+State: partly fixed
+
+Known issue: If a night is replaced by its merge with a late output, and that late output is kept, readers wrongly warn that the night lacks its records. Delete the late output.
 
 Known from the journal (K13), and reproduced on 2b3457f.
 
@@ -27,6 +29,10 @@ The model tester "clients5" (on 46b7c4b) showed three more regressions:
 - Behind nginx with `location /BUCKET/`, Python died with `RecursionError` (find 4). nginx redirects botocore's `/BUCKET?list-type=2`, and botocore answers each redirect with a HeadBucket. Python now lists `/BUCKET/`, as the program does, and a redirect of HeadBucket ends the search for the region.
 - A gateway that answers listings with a redirect, 500, 507 or a JSON index failed the read (find 1). A redirect and 507 now lead to the probe in both readers. The others look like an outage, so they are retried; the read then continues with the warning that the search failed. A merge still waits, since its result lasts.
 - Python examined every sibling with the outputs' common prefix, and failed on a dead mount (find 6). It now selects by name first.
+
+Its find 13 stays open for readers: a night that was replaced by its merge with `-late-1` is reported to lack it, until that is deleted. Comparing their sources would make every such warning read two input lists, and was not attempted. `test_night_that_was_replaced_by_its_merge_does_not_lack_its_late_output` is the expected failure.
+
+Its find 11 was a `credential_process` that issues other keys at each call, without an expiry. Each denial of the listing fetched new keys, and so counted as an outage. Keys that a denial has fetched are now not replaced for another denial within 5 s, unless its code shows invalid keys. `test_denial_of_a_listing_is_final_if_each_fetch_gives_other_keys` failed before, and the script passes.
 
 ## Cost
 

@@ -26,6 +26,8 @@ The model tester "clients2" (find 10, on e733443) divided an id that has spaces 
 
 The model tester "clients3" (find 5, on 6491d93) showed that `--key` missed such an id, and that `examples/total_scans.py` wrote a row for each padding. Each padding byte is now a part of the key pattern, with two alternatives, and the example removes final spaces from a text id. Removing any mixture there failed an existing test, whose ids end with a binary counter. The model tester "paths3" (find 8) added ids with punctuation, and one NUL byte before the spaces. `test_key_matches_every_mixture_of_paddings` and `test_example_writes_one_row_for_a_parcel_with_several_paddings` failed before.
 
+The model tester "clients5" (find 10, on 46b7c4b) showed that a Python lookup searched for each padding byte, and took 5 to 30 times as long as in 1.2. Padding that the first and last candidate share is now skipped. `test_python_lookup_does_not_search_for_each_padding_byte` counted 5,310 probes before, and allows 200. Its script and its key fuzzer pass.
+
 ## Cost
 
 For a `bytes` field, one key read for each boundary, and two or three more searches in each output, mostly in cached blocks. A short key takes four searches for each padding byte, among the records that have matched so far.

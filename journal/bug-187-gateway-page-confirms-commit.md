@@ -24,6 +24,8 @@ Its find 4 was a page with status 206, 202 or 204. The rule now covers every sta
 
 The model tester "commit4" (find 6) answered an `AbortMultipartUpload` with status 200 and `text/plain`, and a manifest appeared after `cancel`. No reply to a DELETE is sure to be the store's, but a listing is. The uploads and the permits (bug 39) are therefore listed again, and one that remains counts as an outage.
 
+The model tester "clients5" (on 46b7c4b) showed two gaps in `find_outputs`. It did not repeat a listing after such a page (find 12), and it took a truncated page without a continuation token for the whole listing (find 9), which is now an error. `test_python_glob_repeats_a_listing_after_a_gateway_page` and `test_python_glob_refuses_a_truncated_listing_without_a_token` failed before, and both scripts pass.
+
 ## Cost
 
 One more listing after an upload or a permit of a stopped publisher is deleted. On a store without request ids, an input object of type `text/html` counts as unavailable.

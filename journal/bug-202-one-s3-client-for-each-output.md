@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`test_python_loads_credentials_once_for_all_outputs_of_a_reader` counted four calls instead of one before the fix.
+`test_python_loads_credentials_once_for_all_outputs_of_a_reader` counted four calls instead of one before the fix. The tester's probe now takes under 80 MiB and two calls, one of them for `find_outputs`.

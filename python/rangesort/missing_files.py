@@ -17,6 +17,13 @@ UPLOAD_URL = re.compile(
 DATE = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
 
 
+def list_missing_urls(manifests: Sequence[Manifest]) -> set[str]:
+    """Only sources with these URLs matter to remove_files_of_other_outputs."""
+    return {file_url for manifest in manifests
+            for url in (*manifest.late_files, *manifest.omitted_files)
+            for file_url in _list_file_urls(url)}
+
+
 def remove_files_of_other_outputs(sources: Sequence[OutputSources],
                                   manifests: Sequence[Manifest]) -> list[Manifest]:
     """Returns `manifests` without the late and omitted files that another of the outputs holds.

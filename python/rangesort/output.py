@@ -13,12 +13,11 @@ import numpy.typing
 from rangesort.layout import Key
 from rangesort.manifest import Manifest, OutputWarning, get_manifest_warnings
 from rangesort.merge import group_records, merge_streams
-from rangesort.missing_files import remove_files_of_other_outputs
+from rangesort.merged_outputs import check_merged_outputs
 from rangesort.output_files import OutputFiles
 from rangesort.output_urls import check_late_outputs, split_pinned_url
 from rangesort.range_reader import Records, split_records
 from rangesort.selection import Selection, count_records, locate_selection
-from rangesort.sources import OutputSources, check_disjoint_sources
 from rangesort.storage import share_s3_client
 
 if TYPE_CHECKING:
@@ -52,7 +51,7 @@ class SortedOutput:
             self._layout = self._outputs[0].layout
             for output in self._outputs[1:]:
                 _check_same_order(self._outputs[0], output)
-            messages = (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
+            messages = (check_merged_outputs(self._outputs, duplicate_files) if more_urls
                         else get_manifest_warnings(self.url, self.manifest))
             messages += check_late_outputs(list(dict.fromkeys(
                 [output.directory.url for output in self._outputs]
@@ -166,16 +165,6 @@ def _open_output(argument: str) -> OutputFiles:
                          f"job_id={expected_pin}; discard the results of all shards, and list the "
                          "outputs again")
     return output
-
-
-def _check_merged_outputs(outputs: list[OutputFiles], duplicate_files: str) -> list[str]:
-    """Returns the warnings, without the late and omitted files that another output holds."""
-    sources = [OutputSources(output.directory, output.manifest) for output in outputs]
-    messages = [] if duplicate_files == "keep" else check_disjoint_sources(sources)
-    manifests = remove_files_of_other_outputs(sources, [output.manifest for output in outputs])
-    for output, manifest in zip(outputs, manifests):
-        messages += get_manifest_warnings(output.directory.url, manifest)
-    return messages
 
 
 def _check_same_order(first: OutputFiles, other: OutputFiles) -> None:

@@ -54,13 +54,23 @@ def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> li
         return intervals
     # NumPy integers could overflow.
     shard_index, shard_count = int(selection.shard[0]), operator.index(selection.shard[1])
-    deciding_outputs = [output for output in outputs
-                        if not is_late_output_url(output.directory.url)
-                        and not any(map(is_late_output_url, output.directory.link_urls))] or outputs
+    deciding_outputs = _list_deciding_outputs(outputs)
     begins, ends = (_locate_shard_start(intervals, deciding_outputs, index, shard_count)
                     for index in (shard_index, shard_index + 1))
     return [Interval(interval.output, range(begin, end))
             for interval, begin, end in zip(intervals, begins, ends) if begin < end]
+
+
+def _list_deciding_outputs(outputs: Sequence[OutputFiles]) -> Sequence[OutputFiles]:
+    """Empty outputs give no boundaries for shards. If all first outputs are empty, the oldest late
+    one with records stands in, so that later ones still move no record."""
+    first_outputs = [output for output in outputs
+                     if not is_late_output_url(output.directory.url)
+                     and not any(map(is_late_output_url, output.directory.link_urls))] or outputs
+    if any(output.manifest.record_count for output in first_outputs):
+        return first_outputs
+    return [min(outputs, key=lambda output: (output.manifest.record_count == 0,
+                                             output.manifest.commit_time))]
 
 
 def _locate_keys(selection: Selection, outputs: Sequence[OutputFiles]) -> Iterator[Interval]:
@@ -114,6 +124,14 @@ def _find_matches(output: OutputFiles, condition: KeyCondition, positions: range
     """Yields the parts of `positions` that `condition` selects. Their keys start with `prefix`,
     which matches the parts before `part_index`. A value that matches no alternative of its part
     is compared with the first, which is a NUL byte in padding."""
+    if positions and part_index < len(condition.pattern) and len(condition.pattern[part_index]) > 1:
+        # Padding that the first and the last key share needs no search.
+        first_key, last_key = output.read_key(positions[0]), output.read_key(positions[-1])
+        for values in condition.pattern[part_index:]:
+            value = first_key[len(prefix):len(prefix) + len(values[0])]
+            if value not in values or not last_key.startswith(prefix + value):
+                break
+            part_index, prefix = part_index + 1, prefix + value
     if not positions or part_index == len(condition.pattern):
         if condition.selects_equal:
             yield positions

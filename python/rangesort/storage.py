@@ -190,26 +190,30 @@ class S3Directory:
         from botocore.parsers import ResponseParserError  # The optional dependency `s3`.
 
         message = f"url={self.url}/{path_prefix}: the reply is not a complete listing"
+        page_error = UnsupportedRequestError if is_optional else TransientError
 
         def request_pages(client: Any) -> list[dict[str, Any]]:
             try:
                 with self._translate_errors(path_prefix):
-                    return list(client.get_paginator("list_objects_v2").paginate(
+                    pages = list(client.get_paginator("list_objects_v2").paginate(
                         Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
             except ResponseParserError as error:  # It quotes the body.
                 _replying_endpoint_urls.add(client.meta.endpoint_url)
-                is_html = "<html" in str(error).lower()
-                raise (UnsupportedRequestError if is_html else TransientError)(message) from None
+                raise (page_error if "<html" in str(error).lower() else TransientError)(
+                    message) from None
             except Gateway404Error as error:
                 if is_optional:
                     raise UnsupportedRequestError(message) from error
                 raise
+            _replying_endpoint_urls.add(client.meta.endpoint_url)
+            # botocore takes any XML document, such as a gateway's XHTML page, for an empty listing.
+            if "IsTruncated" not in pages[-1]:
+                raise page_error(message)
+            if pages[-1]["IsTruncated"]:
+                raise UnsupportedRequestError(f"{message}: it has no continuation token")
+            return pages
 
-        pages = self._retry_request(path_prefix, request_pages)
-        # botocore takes any XML document, such as a gateway's XHTML page, for an empty listing.
-        if "IsTruncated" not in pages[-1]:
-            raise UnsupportedRequestError(message)
-        return pages
+        return self._retry_request(path_prefix, request_pages)
 
     def _retry_request(self, path: str, send_request: Callable[[Any], Result]) -> Result:
         """Calls `send_request` with the client until it succeeds or fails permanently."""

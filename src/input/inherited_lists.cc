@@ -80,10 +80,10 @@ Result<std::vector<ListedOutput>> list_missing_late_outputs(const std::string& o
   return outputs;
 }
 
-// Adds the sources of `late`, a late output of `output_url`, to late_files and to `late_sources`.
+// Adds the sources of `late`, a late output of `night`, to late_files and to `late_sources`.
 // The night's input may be archived by now, so no listing would find them.
-Status add_late_sources(const std::string& output_url, const ListedOutput& late,
-                        output::Manifest& manifest,
+Status add_late_sources(const output::OutputSources& night, const std::string& output_url,
+                        const ListedOutput& late, output::Manifest& manifest,
                         std::vector<output::OutputSources>& late_sources) {
   Result<output::OutputSources> sources = absl::DataLossError("the manifest is unreadable");
   if (!late.manifest.job_id.empty()) sources = output::read_sources(late.url, late.manifest);
@@ -94,7 +94,13 @@ Status add_late_sources(const std::string& output_url, const ListedOutput& late,
   }
   absl::flat_hash_set<std::string> late_urls(manifest.late_files.begin(),
                                              manifest.late_files.end());
+  // The night may have been replaced by its merge with `late`.
+  output::FileVersions held_files;
+  for (const proto::SourceFile& file : night.files) {
+    held_files.emplace(file.url(), proto::get_stored_bytes(file), file.version());
+  }
   for (const proto::SourceFile& file : sources->files) {
+    if (held_files.contains({file.url(), proto::get_stored_bytes(file), file.version()})) continue;
     if (late_urls.insert(file.url()).second) manifest.late_files.push_back(file.url());
     manifest.late_file_details.push_back({file.url(), proto::get_stored_bytes(file), file.version(),
                                           output_url, /*is_copy=*/false, manifest.job_id});
@@ -152,7 +158,8 @@ Result<proto::FileLists> inherit_file_lists(const proto::JobRequest& request,
     for (const ListedOutput& late : late_outputs) {
       notices.push_back(
           fmt::format("the input has output={}, but not its late output={}", output.url, late.url));
-      RS_RETURN_IF_ERROR(add_late_sources(output.url, late, manifests[index], late_sources));
+      RS_RETURN_IF_ERROR(
+          add_late_sources(sources[index], output.url, late, manifests[index], late_sources));
     }
   }
   RS_ASSIGN_OR_RETURN(const output::FileVersions read_files,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <tuple>
 
 #include "base/late_output.h"
@@ -16,6 +17,8 @@ namespace {
 // Keeps a disk or an object store busy. Merged streams share it in proportion to their sizes.
 constexpr uint64_t kReadAheadBytes = 48 * kMiB;
 constexpr uint64_t kMinStreamReadAheadBytes = 2 * kMiB;
+// Lowers that minimum for many outputs. A stream reads whole blocks in any case.
+constexpr uint64_t kMaxTotalReadAheadBytes = 128 * kMiB;
 
 // Field names have no effect on order, so they may differ.
 bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& right) {
@@ -24,6 +27,23 @@ bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& ri
   };
   return left.get_record_size() == right.get_record_size() &&
          std::ranges::equal(left.get_fields(), right.get_fields(), {}, get_order, get_order);
+}
+
+// Empty outputs give no boundaries for shards. If all first outputs are empty, the oldest late one
+// with records stands in, so that later ones still move no record.
+void replace_empty_first_outputs(std::span<const OutputReader::Output> outputs,
+                                 std::vector<bool>& is_late) {
+  if (std::ranges::count(is_late, false) == 0) return;
+  std::optional<size_t> oldest_index;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    const Manifest& manifest = outputs[index].manifest;
+    if (manifest.record_count == 0) continue;
+    if (!is_late[index]) return;
+    if (!oldest_index || manifest.commit_unix_ms < outputs[*oldest_index].manifest.commit_unix_ms) {
+      oldest_index = index;
+    }
+  }
+  if (oldest_index) is_late[*oldest_index] = false;
 }
 
 }  // namespace
@@ -61,6 +81,7 @@ Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_u
   for (const std::string& url : output_urls) {
     reader.is_late_.push_back(is_late_output_url(url) || linked_late_urls.contains(url));
   }
+  replace_empty_first_outputs(reader.outputs_, reader.is_late_);
   return reader;
 }
 
@@ -101,13 +122,14 @@ Status OutputReader::read_records(const RecordSelection& selection,
     return files[intervals[index].output_index].open_ranges(intervals[index].positions);
   }));
   const uint64_t record_count = count_records(intervals);
+  const uint64_t min_share_bytes =
+      std::min(kMinStreamReadAheadBytes, kMaxTotalReadAheadBytes / outputs_.size());
   std::vector<RecordStream> streams;
   streams.reserve(intervals.size());
   for (const auto& [output_index, positions] : intervals) {
     const uint64_t share_bytes =
         __uint128_t{kReadAheadBytes} * positions.get_count() / record_count;
-    streams.emplace_back(files[output_index], positions,
-                         std::max(share_bytes, kMinStreamReadAheadBytes),
+    streams.emplace_back(files[output_index], positions, std::max(share_bytes, min_share_bytes),
                          /*checks_last_file=*/!selection.has_key());
     RS_RETURN_IF_ERROR(streams.back().start_reads());
   }

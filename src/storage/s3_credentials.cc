@@ -18,6 +18,9 @@ constexpr auto kRenewalMargin = 5min;
 constexpr auto kMinRenewalInterval = 1s;
 // A file that is written one key at a time briefly holds a mix of old and new credentials.
 constexpr auto kMaxReplacementDuration = 1min;
+// A source may issue other keys at each fetch, with the same permissions. The denial of keys that
+// are this new is therefore final.
+constexpr auto kMinDeniedKeyAge = 5s;
 
 bool is_expired_token_code(std::string_view error_code) {
   // MinIO deletes an expired token, and then does not know its key.
@@ -54,14 +57,18 @@ bool CredentialCache::handle_refusal(const S3Credentials& credentials,
   const Clock::time_point refusal_time = Clock::now();
   const MutexLock lock(&fetch_mutex_);
   if (has_expired) replacement_end_time_ = refusal_time + kMaxReplacementDuration;
+  const bool may_be_mixed = error_code == "SignatureDoesNotMatch" || error_code == "InvalidToken" ||
+                            is_expired_token_code(error_code);
   // One fetch serves all requests that were refused before it. Those with an expired token are
   // repeated in any case, so they need not fetch every time.
   if (get_credentials() == credentials &&
+      (may_be_mixed || refusal_time >= next_denial_fetch_time_) &&
       last_fetch_time_ < refusal_time - (has_expired ? kMinRenewalInterval : 0s)) {
     renew_credentials();
+    if (!may_be_mixed && get_credentials() != credentials) {
+      next_denial_fetch_time_ = Clock::now() + kMinDeniedKeyAge;
+    }
   }
-  const bool may_be_mixed = error_code == "SignatureDoesNotMatch" || error_code == "InvalidToken" ||
-                            is_expired_token_code(error_code);
   return (may_be_mixed && refusal_time < replacement_end_time_) || get_credentials() != credentials;
 }
 

@@ -46,6 +46,7 @@ class CredentialCache {
   const CredentialFetcher fetcher_;
   Mutex fetch_mutex_;  // Held during a fetch.
   Clock::time_point last_fetch_time_ ABSL_GUARDED_BY(fetch_mutex_);
+  Clock::time_point next_denial_fetch_time_ ABSL_GUARDED_BY(fetch_mutex_);
   Clock::time_point replacement_end_time_ ABSL_GUARDED_BY(fetch_mutex_);
   mutable Mutex mutex_;
   S3Credentials credentials_ ABSL_GUARDED_BY(mutex_);

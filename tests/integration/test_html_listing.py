@@ -30,5 +30,6 @@ def test_readers_probe_for_late_outputs(cluster, minio_server, monkeypatch, page
         assert urls[count] in warning
     assert list_warnings(cluster, *urls) == []
     assert rule.match_count > 0
+    monkeypatch.setattr("rangesort.storage.RETRY_PERIOD_SECONDS", 0)
     with pytest.raises(OSError, match="not a complete listing"):
         rangesort.find_outputs(f"{urls[0]}*")

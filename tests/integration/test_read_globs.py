@@ -64,6 +64,7 @@ def test_late_output_moves_no_record_to_another_shard(cluster, first_numbers, la
             np.concatenate(parts[:output_count]), KEY).tobytes()
         parcel_ids = [{record[:20] for record in shard} for shard in shards]
         assert sum(map(len, parcel_ids)) == len(set.union(*parcel_ids))
+        assert first_numbers or output_count == 1 or all(shards)
         previous_shards = shards
     assert all(read_shard(cluster, urls[1:], index) for index in range(SHARD_COUNT))
 

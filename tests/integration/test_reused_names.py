@@ -217,6 +217,17 @@ def test_merge_without_a_late_output_of_an_archived_night_reports_its_files(tree
         assert run_job(tree, inputs, f"complete-{index}")["late_files"] == []
 
 
+def test_merge_does_not_report_a_late_output_that_its_night_holds(tree):
+    tree.write_files("scans/a.dat")
+    run_job(tree, ["scans"], "night")
+    tree.write_files("scans/b.dat")
+    run_job(tree, ["scans"], "night-late-1", "night")
+    run_job(tree, ["night*"], "both")
+    tree.storage.delete_directory("night")
+    (tree.storage.root / "both").rename(tree.storage.root / "night")
+    assert run_job(tree, ["night"], "month")["late_files"] == []
+
+
 def test_merge_applies_the_patterns_of_the_last_output_of_a_night(tree):
     tree.write_files("scans/a.dat")
     run_job(tree, ["scans"], "sorted/01")

@@ -242,6 +242,39 @@ def test_python_reads_through_a_gateway_that_serves_only_objects(output_url, pro
     assert rule.match_count > 1
 
 
+@pytest.mark.parametrize("page", [b"<html>wait</html>", b"<html><br></html>"])
+def test_python_glob_repeats_a_listing_after_a_gateway_page(output_url, proxy, page):
+    rule = proxy.add_rule("list-type=", [lambda request: request.send_reply(Reply(200, page))])
+    assert rangesort.find_outputs(f"{output_url}*") == [output_url]
+    assert rule.match_count == 1
+
+
+def test_python_glob_refuses_a_truncated_listing_without_a_token(output_url, proxy):
+    proxy.add_rule("list-type=", itertools.repeat(lambda request: request.send_reply(Reply(
+        200, b"<ListBucketResult><IsTruncated>true</IsTruncated><CommonPrefixes><Prefix>output/"
+        b"</Prefix></CommonPrefixes></ListBucketResult>"))))
+    with pytest.raises(OSError, match="no continuation token"):
+        rangesort.find_outputs(f"{output_url}*")
+
+
+def test_denial_of_a_listing_is_final_if_each_fetch_gives_other_keys(cluster, output_url, proxy,
+                                                                     monkeypatch):
+    key_id, secret_key = remove_key_variables(cluster, monkeypatch)
+    script_path, config_path = cluster.directory / "keys.sh", cluster.directory / "config"
+    keys = json.dumps({"Version": 1, "AccessKeyId": key_id, "SecretAccessKey": secret_key})
+    other_keys = keys.replace(secret_key, "'$$'")
+    script_path.write_text(f"if mkdir {cluster.directory}/fetched 2>/dev/null; then echo '{keys}'; "
+                           f"else echo '{other_keys}'; fi")
+    config_path.write_text(f"[default]\ncredential_process = sh {script_path}\n")
+    cluster.environment["AWS_CONFIG_FILE"] = str(config_path)
+    rule = proxy.add_rule("list-type=|-late-",
+                          itertools.repeat(make_error_action(403, "AccessDenied")))
+    # The later keys are invalid, so this command must need no other request.
+    assert "may be incomplete" not in cluster.run_command("read", output_url,
+                                                          "--list-outputs").stderr
+    assert rule.match_count > 2
+
+
 def test_python_repeats_a_listing_that_ends_early(output_url, proxy):
     rule = proxy.add_rule("list-type=", [lambda request: request.send_reply(
         Reply(200, b"<ListBucketResult><IsTrunc"))])

@@ -2,8 +2,10 @@
 
 import shutil
 
+from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.outputs import get_output_url, publish_records
+from support.reader_warnings import list_warnings
 from support.records import make_records
 
 
@@ -19,3 +21,19 @@ def test_shards_of_plain_url_do_not_mix_two_outputs(cluster):
     content = first_shard + result.stdout
     with expect_bug():
         assert result.returncode != 0 or all(record.tobytes() in content for record in records)
+
+
+@mark_known_bug(45)
+def test_night_that_was_replaced_by_its_merge_does_not_lack_its_late_output(cluster, storage):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], "night", ["in/a.dat"])
+    tree.write_files("in/b.dat")
+    tree.sort(["in"], "night-late-1", ["in/b.dat"], ("--exclude-sorted", tree.get_url("night")))
+    tree.sort(["night*"], "both", ["in/a.dat", "in/b.dat"])
+    storage.delete_directory("night")
+    (storage.root / "both").rename(storage.root / "night")
+    warnings = list_warnings(cluster, tree.get_url("night"))
+    with expect_bug():
+        assert warnings == []
