@@ -26,6 +26,8 @@ Two jobs of which one excluded the other are ordered by the job ids in `exclusio
 
 Unrelated jobs have no such record. Job A sorts `2027-03-01/b.dat`, and job B omits a bad file at that URL. If A ran second, it sorted the repair. If it ran first and the clock then stepped back, the bad file was a later delivery. Both histories leave equal documents. Recording the bad file's version would not separate them: an ETag has no order, and a change time comes from a clock that stepped too.
 
+Dropping the rule for unrelated jobs was tried in the Python reader. It ends this case, but two ordinary repairs without any fault then warn for good: a dated file that another job sorted, and a late output that was merged into the next month (`test_repaired_file_in_a_dated_directory_may_be_sorted_by_any_job`, `test_merge_does_not_report_a_repaired_file_that_it_holds`). The manual promises that these do not warn, so it was not kept.
+
 ## Cost
 
 The origins' listing, for a merge with unknown sources too.

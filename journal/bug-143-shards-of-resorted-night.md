@@ -17,7 +17,14 @@ Each shard opens the URL itself, and no reader could require a particular output
 
 `URL#job_id=JOB_ID` opens only that job's output, in both readers. `read --list-outputs` and `SortedOutput.pinned_urls` give such URLs. Every recipe whose shards are separate processes uses them: the shell's, `examples/total_scans.py` and Spark's.
 
-A plain URL cannot be protected. After the deletion, storage and the command line are the same as for the first shard of a night that was sorted once, which must succeed. Refusing `--shard` with any plain URL would close the gap, but break every existing billing script.
+## What has no fix
+
+Take two histories. In the first, shard 0 reads output A, which is then replaced by B, and shard 1 runs. In the second, nobody reads A, it is replaced by B, and shards 0 and 1 run. Readers write nothing and need no cluster, so shard 1 sees equal storage, arguments and environment in both. It must therefore act alike:
+
+- If it fails, so does the second history, which is the manual's procedure for sorting a night again. Refusing `--shard` with any plain URL is this choice, and breaks every existing billing script.
+- If it succeeds, its records must complement shard 0 of both A and B. Its boundary then cannot depend on the data, which gives one shard everything if ids share a prefix ([bug 4](bug-004-shards-of-changing-outputs.md)). Even so, the union would have A's records below that boundary, and lack those that the night was sorted again for.
+
+So the shards need a common value, which the pinned URL is.
 
 ## Cost
 
