@@ -1,6 +1,8 @@
 # Bug 113: a truncated reply counts as damage, and a gateway's 404 as absence
 
-State: fixed
+State: partly fixed
+
+Known issue: Behind an S3 gateway that refuses listings, and answers with its own 404 while it has no backend, an outage of over 30 s during the search for late outputs hides them from a reader or a merge. Let the gateway pass listings on, or name the late outputs.
 
 Found by the model testers "clients" (find 11) and "storage" (find 15), on 2b3457f.
 
@@ -23,7 +25,7 @@ The optional listing for late outputs and the query of a bucket's versioning do 
 
 The model tester "input3" (find 3) got a warning of a late output that did not exist, behind a gateway that answers listings and absent keys with a bare 404. For a guessed name, such a 404 now counts as absence. Such a read still waits 30 s. Only the tester's script covers this.
 
-At first any error counted as absence. The model tester "repairs3" (find 4) showed that with a denied listing, a 503 of over 30 s then made a merge lack a late output silently. The bare 404 now has a status payload, and only it, the store's 404 and a 403 count. `test_error_for_a_guessed_late_output_does_not_count_as_absence` failed before; it uses status 400, and only the tester's script covers the 503. With a refused listing, a gateway that has lost its backend for 30 s still looks like an absent late output.
+At first any error counted as absence. The model tester "repairs3" (find 4) showed that with a denied listing, a 503 of over 30 s then made a merge lack a late output silently. The bare 404 now has a status payload, and only it, the store's 404 and a 403 count. `test_error_for_a_guessed_late_output_does_not_count_as_absence` failed before; it uses status 400, and only the tester's script covers the 503. With a refused listing, a gateway that has lost its backend for 30 s still looks like an absent late output: both give the same replies. Warning of every such 404 was the first rule, and made each read behind that gateway warn, and each merge for good. `test_gateway_without_a_backend_hides_no_late_output` is the expected failure.
 
 Its finds 7 to 9: behind that gateway every Python read failed; Python did not repeat a truncated listing; and a gateway's page with status 200 in place of a range counted as damage. Python now repeats both, and [bug 187](bug-187-gateway-page-confirms-commit.md) has the rule for such pages. The three tests in `test_s3_clients.py` failed before.
 
