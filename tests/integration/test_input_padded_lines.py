@@ -116,3 +116,18 @@ def test_padded_records_with_several_line_ends_at_constant_offsets_are_sorted(tr
     write_lines(tree, [b"1Z%018d\r\n" % index + (b"Lane".ljust(24, b"\0") + b"\r\n") * 3
                        for index in range(1000)])
     tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_padded_records_of_several_tagged_lines_are_sorted(tree):
+    generator = np.random.default_rng(1)
+
+    def make_record(index):
+        lines = [tag.ljust(8, b"\0") + b"x" * generator.integers(1, 25) + b"\n"
+                 for tag in (b"NAME", b"STREET", b"CITY", b"NOTE", b"GATE", b"DEPOT")]
+        return (b"%020d" % index + b"".join(lines)).ljust(256, b"\0")
+
+    content = b"".join(map(make_record, range(20)))
+    tree.storage.write_file("input/a.dat", content)
+    tree.cluster.run_client("submit", "--input", tree.get_url("input"), "--output",
+                            tree.get_url("output"), "--record-size", 256, "--key", "0:20")
+    assert tree.cluster.run_command("read", tree.get_url("output")).stdout == content

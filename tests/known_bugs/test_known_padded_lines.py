@@ -20,10 +20,29 @@ def test_lines_of_irregular_sizes_with_a_binary_field_are_refused(cluster):
 @mark_known_bug(52)
 def test_padded_records_whose_last_integer_is_10_in_every_second_one_are_sorted(cluster):
     cluster.start(1)
-    cluster.storage.write_file("input/a.dat", b"".join(
-        (b"P%010d" % index).ljust(96, b"\0") + (50, 10)[index % 2].to_bytes(4, "big")
-        for index in range(3000)))
+    content = b"".join((b"P%010d" % index).ljust(96, b"\0") + (50, 10)[index % 2].to_bytes(4, "big")
+                       for index in range(3000))
+    # Lines of 200 bytes with two padded fields, which must be refused, have the same bytes.
+    assert content == b"".join((b"P%010d" % index).ljust(99, b"\0")
+                               + (b"2P%010d" % (index + 1)).ljust(100, b"\0") + b"\n"
+                               for index in range(0, 3000, 2))
+    cluster.storage.write_file("input/a.dat", content)
     tree = InputTree(cluster)
     result = tree.submit(tree.create_job(["input"]), expected_status=None)
     with expect_bug():
         assert result.returncode == 0, result.stderr
+
+
+@mark_known_bug(52)
+def test_padded_lines_of_half_a_record_are_refused(cluster):
+    cluster.start(1)
+    content = b"".join((b"P%010d" % index).ljust(49, b"\0") + b"\n" for index in range(3000))
+    # Records with two big-endian integers of 10, which must be sorted, have the same bytes.
+    assert content == b"".join(
+        b"".join((b"P%010d" % number).ljust(46, b"\0") + (10).to_bytes(4, "big")
+                 for number in (index, index + 1)) for index in range(0, 3000, 2))
+    cluster.storage.write_file("input/a.dat", content)
+    tree = InputTree(cluster)
+    result = tree.submit(tree.create_job(["input"]), expected_status=None)
+    with expect_bug():
+        assert result.returncode != 0
