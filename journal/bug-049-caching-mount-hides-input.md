@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
+Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
 
 Known from journal/audit-of-environments.md, and reproduced by the model tester "known" (K1), on 2b3457f.
 
@@ -24,12 +24,22 @@ The model tester "options" found a regression of the second version: the guard w
 
 The model tester "state2" (find 6) broke that version: an error of the stale first listing, such as a renamed entry, failed the command before the wait. The guard now waits in that case too, and only the second listing's error counts. `test_listing_waits_for_a_cached_directory_that_names_a_renamed_file`, marked `large`, fails on 8033cd0. The script passes.
 
-The rest has no fix in a client: an overlay's entry in the mount table does not say what is beneath it, and a cached listing equals a current one.
+With an attribute timeout above 20 s, a late job took a changed file that `--input` named for the sorted one. sshfs renews a file's attributes when it is opened, so the guard now opens each named file first.
+
+### What has no fix
+
+| | History A | History B |
+|---|---|---|
+| Setup | unionfs, or a daemon of the plain type `fuse`, over a local directory with `a.dat` | The same over a cached listing, while the server also has `b.dat` |
+| Observable | That type in the mount table, and a listing of `a.dat` | The same |
+| Right result | Sort `a.dat` | Wait, or refuse |
+
+The mount table does not say what is beneath a FUSE daemon, and the name of the hidden file is unknown, so it cannot be looked up. The only safe rule would refuse every such mount.
 
 ## Cost
 
-One path resolution for each listed directory. On sshfs with a cache, each directory is opened once more, and if another reader has filled the cache, a listing waits up to 20 s more for each 64 such directories, and is repeated. A long timeout may be refused only at the seal, if the first listing found the cache empty. A correctly configured mount of another FUSE type needs `--include`.
+One path resolution for each listed directory. On sshfs with a cache, each directory and each named file is opened once more, and if another reader has filled the cache, a listing waits up to 20 s more for each 64 such directories, and is repeated. A long timeout may be refused only at the seal, if the first listing found the cache empty. A correctly configured mount of another FUSE type needs `--include`.
 
 ## Tests
 
-The tests of `tests/faults/test_caching_mounts.py` fail on 2b3457f: one output lacks a file, and the other jobs are not refused. `test_changes_in_the_root_of_sshfs_do_not_shorten_the_wait_for_its_cache` and `test_accepted_mount_point_applies_to_the_late_files_of_a_preceding_night` fail on 7a18c38 instead. The ordinary cases are in `test_shared_mounts.py`. `known/caching_mount_hides_input.py` passes in its three variants; its rclone control would now need `--include`. `test_cache_beneath_another_mount_hides_no_file` is the expected failure.
+The tests of `tests/faults/test_caching_mounts.py` fail on 2b3457f: one output lacks a file, and the other jobs are not refused. `test_changes_in_the_root_of_sshfs_do_not_shorten_the_wait_for_its_cache` and `test_accepted_mount_point_applies_to_the_late_files_of_a_preceding_night` fail on 7a18c38 instead. The ordinary cases are in `test_shared_mounts.py`. `known/caching_mount_hides_input.py` passes in its three variants; its rclone control would now need `--include`. `test_long_attribute_timeout_hides_no_change_of_a_named_file`, marked `large`, got `all_sorted` on 46b7c4b. `test_cache_beneath_another_mount_hides_no_file` is the expected failure.

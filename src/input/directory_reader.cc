@@ -32,6 +32,9 @@ class PosixReader final : public DirectoryReader {
 
   Result<Entries> find_entries(const std::string& url) override {
     RS_RETURN_IF_ERROR(budget_.add_entry(url));
+    if (const storage::ListingCacheGuard* guard = budget_.get_cache_guard()) {
+      guard->refresh_attributes(url);
+    }
     Entry entry = storage::inspect_path(url);
     if (absl::IsNotFound(entry.error)) {
       // Unlike inspect_path, this bypasses the absence that an NFS client has cached.

@@ -91,6 +91,19 @@ Status ListingCacheGuard::wait_for_urls(const proto::JobRequest& request) const 
   return {};
 }
 
+void ListingCacheGuard::refresh_attributes(const std::string& path) const {
+  {
+    const MutexLock lock(&mutex_);
+    const auto is_cached = [&](const auto& entry) {
+      return entry.second && is_below_url(path, entry.first);
+    };
+    if (std::ranges::none_of(has_cache_, is_cached)) return;
+  }
+  // sshfs asks its server for the attributes of each file that it opens. The caller's own read
+  // reports an error.
+  open_file(path, O_RDONLY | O_NONBLOCK).status().IgnoreError();
+}
+
 Status ListingCacheGuard::check_directory(const std::string& path) const {
   RS_ASSIGN_OR_RETURN(const std::shared_ptr<const MountTable> table, read_mount_table());
   RS_ASSIGN_OR_RETURN(const std::string real_path, normalize_url(path));

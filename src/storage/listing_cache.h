@@ -30,6 +30,10 @@ class ListingCacheGuard {
   // Call it first. Covers the attributes of the named files and of the excluded outputs.
   Status wait_for_urls(const proto::JobRequest& request) const;
 
+  // Call it before reading the attributes of a POSIX path that no listing has returned. Their
+  // timeout may exceed the default.
+  void refresh_attributes(const std::string& path) const;
+
   // Call it before reading each POSIX directory. In the first listing, that read may be stale.
   Status check_directory(const std::string& path) const;
 

@@ -1,4 +1,4 @@
-"""The waits for cached sshfs directories that another program polls."""
+"""The waits for the files and directories that another program has put in the cache of sshfs."""
 
 import subprocess
 import time
@@ -51,3 +51,21 @@ def test_listing_waits_for_a_cached_directory_that_names_a_renamed_file(cluster)
     wait_until(lambda: not submit.is_running(), "the listing ends",
                timeout_seconds=4 * CACHE_TIMEOUT_SECONDS)
     assert submit.wait_for_exit() == 0 and "entries were deleted" not in submit.read_log()
+
+
+@pytest.mark.large
+def test_long_attribute_timeout_hides_no_change_of_a_named_file(cluster):
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat")
+    cluster.prefix = mount_storage(cluster, file_system="sshfs",
+                                   options=("dcache_timeout=3000", "attr_timeout=3000"))
+    cluster.state_url = str(cluster.directory / "state")
+    cluster.start(1)
+    # The accepted mount point only saves the first job's waits.
+    tree.sort(["input/a.dat"], "night", ["input/a.dat"], ["--include", cluster.storage.root])
+    stat_command = [*cluster.prefix, "stat", "-c%s", tree.get_url("input/a.dat")]
+    old_size = subprocess.check_output(stat_command)
+    tree.write_files("input/a.dat", record_count=80)
+    assert subprocess.check_output(stat_command) == old_size
+    tree.check_refusal(["input/a.dat"], "has changed since",
+                       options=("--exclude-sorted", tree.get_url("night")))
