@@ -20,6 +20,8 @@ Once every range is accepted, workers read each one and its staged checksums (`R
 
 MinIO answers the GET of a corrupt object with `SlowDownRead` or a truncated body, as in an outage. After the 30 s of retries, that counts as damage only if a GET of the job's marker and a HEAD of the range succeed. A throttled GET (`SlowDown`, 429) never counts; it did at first, and discarded intact ranges (model tester "commit2").
 
+The model tester "clients5" (find 3) showed that any other refusal counted as damage too, and so did a gateway's 504 for large reads. A gateway's own reply is now an outage and never damage. A store's refusal of the request fails the job and keeps its ranges, like a denial. A gateway that drops large replies for 90 s still looks like MinIO with a corrupt object.
+
 A read by the reducer itself was rejected: it would miss damage in the hours until the last range. Results are not logged, so a new leader and a resumed job read again. Only the successor of a decided commit does not, so that it needs no worker.
 
 No read can show damage that follows it, or that a cache of the storage hides. Range files are written with `O_DIRECT` where the file system allows it, so the worker's own page cache does not.
@@ -41,3 +43,5 @@ The read at first counted as no progress: `progress` was 1 throughout, the deadl
 `tests/faults/test_damaged_ranges.py`: `test_range_that_is_damaged_before_the_commit_is_not_published` (the first range) and `test_file_with_other_content_is_rewritten` found the damaged file in the output of 1.2. The other tests there, and `RangeVerificationTest`, show that faults during the read discard no range.
 
 `test_throttled_reads_are_an_outage_and_no_damage` found the failure counted as damage before its fix.
+
+In `tests/faults/test_refused_reads.py`, the three tests of ranges found an intact range rewritten on 46b7c4b. The script of find 3 passes.

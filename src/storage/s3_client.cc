@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "storage/credential_sources.h"
 #include "storage/gateway_404.h"
+#include "storage/gateway_reply.h"
 #include "storage/retry_status.h"
 #include "storage/storage_errors.h"
 #include "storage/throttling.h"
@@ -91,10 +92,14 @@ StatusCode classify_reply(const S3Response& response) {
   }
 }
 
-// A gateway without a backend may answer 404. A store's reply has an error code or a request id.
+// A store's error has an error code or a request id.
+bool is_gateway_error(const S3Response& response) {
+  return response.get_field("Code").empty() && response.http.get_header("x-amz-request-id").empty();
+}
+
+// A gateway without a backend may answer 404.
 bool is_gateway_404(const S3Response& response) {
-  return response.http.status_code == 404 && response.get_field("Code").empty() &&
-         response.http.get_header("x-amz-request-id").empty();
+  return response.http.status_code == 404 && is_gateway_error(response);
 }
 
 // A gateway may answer any request with its own page and a status of success. A store's reply to a
@@ -234,9 +239,9 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   if (response.http.is_success()) pacer_.record_success();
   if (response.http.is_success() && request.result_element == nullptr) {
     if (is_gateway_page(request, response.http)) {
-      return make_request_error(
+      return mark_gateway_reply(make_request_error(
           StatusCode::kUnavailable,
-          "the reply has no request id, and HTML or no ETag, as from a gateway");
+          "the reply has no request id, and HTML or no ETag, as from a gateway"));
     }
     RS_RETURN_IF_ERROR(check_body_size(request, response.http, timeout));
     return response;
@@ -278,14 +283,20 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
     code = StatusCode::kUnavailable;
   }
   std::string cause = describe_reply(response, settings_.region);
+  // The store has listed or described this version, so no other status is about the request.
+  const bool reads_pinned_version = !request.http.response_buffer.empty();
+  if (reads_pinned_version && is_gateway_error(response) && code != StatusCode::kPermissionDenied &&
+      code != StatusCode::kFailedPrecondition && !is_gateway_404(response)) {
+    code = StatusCode::kUnavailable;
+    cause += ": the reply has no S3 error code or request id, as from a gateway";
+  }
   if (error_code == "AccessDenied" && request.http.method == "GET" && !request.addresses_bucket) {
     cause += " (an absent key gets this answer too, unless s3:ListBucket covers it)";
   }
+  Status error = make_request_error(code, cause);
   // A HEAD that is to be retried gets here only if a GET has found the key.
-  if (request.http.method == "GET" && is_gateway_404(response)) {
-    return mark_gateway_404(make_request_error(code, cause));
-  }
-  return make_request_error(code, cause);
+  if (request.http.method != "GET" || !is_gateway_error(response)) return error;
+  return mark_gateway_reply(is_gateway_404(response) ? mark_gateway_404(error) : error);
 }
 
 Status S3Client::check_body_size(const S3Request& request, const HttpClientResponse& response,

@@ -2,8 +2,10 @@
 
 #include "base/fault_injection.h"
 #include "base/sizes.h"
+#include "input/input_errors.h"
 #include "output/checksum_staging.h"
 #include "storage/extents.h"
+#include "storage/gateway_reply.h"
 #include "storage/object_storage.h"
 #include "storage/throttling.h"
 #include "storage/url.h"
@@ -66,9 +68,13 @@ Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
 // difference. POSIX has no marker file, and its lasting I/O errors are not kUnavailable.
 bool is_damage(storage::Storage& storage, const std::string& url, const Status& error) {
   if (!absl::IsUnavailable(error)) {
-    return !absl::IsPermissionDenied(error) && !absl::IsResourceExhausted(error);
+    const bool is_refused_request =
+        is_s3_url(url) && (absl::IsInvalidArgument(error) || absl::IsUnimplemented(error)) &&
+        !input::is_malformed_input(error);
+    return !is_refused_request && !absl::IsPermissionDenied(error) &&
+           !absl::IsResourceExhausted(error);
   }
-  if (storage::is_throttled(error)) return false;
+  if (storage::is_throttled(error) || storage::is_gateway_reply_error(error)) return false;
   const std::string marker_url =
       storage::join_url(storage::get_parent_url(url), storage::kUnfinishedMarkerName);
   return storage.read_file(marker_url, 0).ok() && storage.get_file_info(url).ok();

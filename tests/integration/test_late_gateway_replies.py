@@ -6,7 +6,7 @@ import pytest
 
 from support.checker import read_manifest
 from support.inputs import InputTree
-from support.s3_proxy import Reply, insert_s3_proxy
+from support.s3_proxy import insert_s3_proxy, make_error_action
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
@@ -21,7 +21,7 @@ def test_late_job_omits_a_file_only_for_a_lasting_refusal(cluster, minio_server,
     tree.sort(["in"], "night", ["in/a.dat"])
     tree.write_files("in/b.dat", "in/c.dat")
     rule = proxy.add_rule(r"^GET \S*/b\.dat\s", itertools.repeat(
-        lambda request: request.send_reply(Reply(status, b"")), 1000 if is_permanent else 1))
+        make_error_action(status, "InvalidRequest"), 1000 if is_permanent else 1))
     options = ["--exclude-sorted", tree.get_url("night"), "--max-bad-files", 1]
     job = tree.create_job(["in"], "night-late-1", options=options)
     result = tree.submit(job, expected_status=0 if is_permanent else 2)
