@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The commit reads the output back on the workers, so a job whose last worker is drained during its last range waits with `no worker is available`, and an absent output disk during that read can make it rewrite an intact range. No record is lost. Start a worker, and drain the last one only after the job has ended.
+Known issue: If the output's disk is absent from its file server while the commit reads the ranges back, an intact range can count as damaged and is written again. This costs time, but no record; stop the workers before you unmount that disk.
 
 Known from the journal (K11), and reproduced by the model tester "known", on 2b3457f.
 
@@ -34,7 +34,9 @@ An undecided commit now needs a worker. On MinIO, a corrupt range is revoked aft
 
 Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too; in those four, the read may take 5% more than its bytes need. The read also uses up the margin of two other total limits, which were not raised: of seeds 1 to 41, seven of `input-resent-twice` and two of `replaced-leader` exceed them, by at most 1.1 s.
 
-That tester found two more costs, which remain. A draining worker takes no task, so it does not read its last range back (`tests/known_bugs/test_known_drained_verifier.py`). Once, a disk that was absent from its file server for 10 s made an intact range count as damaged; that has no test.
+That tester found two more costs. A job whose last worker was drained during its last range waited for another, unlike in 1.2. A draining worker now takes these reads as a last resort, and stays for them if no other worker is usable; its drain then takes that much longer. The first case of `test_job_succeeds_if_a_worker_is_drained_in_the_last_range` found the job blocked.
+
+The other remains: a disk that is absent from its file server during three reads makes an intact range count as damaged (`test_range_that_returns_before_the_check_is_not_rewritten`, an expected failure). Trusting the coordinator's listing instead was not built: a file that only the workers cannot see would then need a limit of its own, in place of the revocations that end in `output_lost`.
 
 The read at first counted as no progress: `progress` was 1 throughout, the deadline warning came late, and a long read fired `RangesortJobStalled` (model tester "operator3"). It is now the last 15% of the progress, with an estimate from its own speed, and the second read of the input is 1%. The first three tests of `tests/integration/test_status_accuracy.py` failed before that.
 
