@@ -1,6 +1,8 @@
 # Bug 72: a worker exceeds its memory limit
 
-State: fixed
+State: partly fixed
+
+Known issue: With presorted input, 100,000 ranges and a key of 256 bytes, a worker of 16 MiB can exceed `--memory` plus 32 MiB by 5 MiB while the job rebalances. Use fewer ranges, or allow the worker 8 MiB more.
 
 Found by the model tester "datapath" (finds 3, 4 and 10), on 2b3457f.
 
@@ -23,6 +25,8 @@ Refusing many ranges was rejected, since more `--memory` would not have helped: 
 The model tester "limits2" found two more cases (finds 2 and 5, on 63691c1). With uncached runs and a key of 256 bytes, the peak was 46 to 54 MiB from 10,000 ranges on. Neither `malloc_trim` after each query (47 to 50 MiB) nor a limit of 3 MiB for cuts (45 to 52 MiB) helped; both were undone. The test with cached runs also failed once on a loaded machine, at 49.8 MiB. Part of the excess was fragmentation: a fixed `M_MMAP_THRESHOLD` alone gave 44 to 50 MiB. Once a job has over 2 MiB of cuts, a worker now sets that to 128 KiB, and shrinks its read cache by the excess, to as little as 4 MiB. The peak is 44 to 46 MiB up to 50,000 ranges, and at most 47.6 MiB in three runs with 200,000. With cached runs it fell from 40 to 46 MiB to 38 to 40 MiB, in 40 runs. `test_memory_limit_holds_with_many_ranges_and_uncached_runs`, marked `large`, failed before.
 
 With 60,000 paths of 3.9 KB, a worker reached 90 MiB, because a sample task had one extent, with its URL, for each of thousands of small files. A sample task now has about 1 MiB of URLs, which alone gave 44 MiB, and a split 256 KiB. `test_memory_limit_holds_with_many_long_paths` covers this, marked `large`.
+
+The model tester "core5" measured 53 MiB with presorted input, uncached runs and 100,000 ranges (find 5, on 46b7c4b; 1.2 needs 149 MiB). By reading, the allowance for cuts omits the samples and the answer of a query, and the read cache is already at its minimum. Smaller queries would take more rounds in every skewed job; that was not attempted. `tests/known_bugs/test_known_worker_memory.py`, marked `large`, is the expected failure, with 50.3 MiB.
 
 ## Cost
 

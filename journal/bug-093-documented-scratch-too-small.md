@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name, and at times a `sort` of raw input. Provide room for one more run on each worker, which is at most 1.33 times the input in all.
+Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name, and at times a `sort` of raw input. Provide room for one more run on each disk, which is at most 1.33 times the input in all.
 
 Found by the model tester "datapath" (find 2), on 2b3457f.
 
@@ -29,7 +29,9 @@ An earlier attempt was undone. If the spare scratch, beyond 1.015 times the inpu
 
 The model tester "splits3" found two more remainders, which are not attempted and have no test. The obsolete runs of a file that was corrected under its name stay until its new maps succeed (find 3). And `sort` failed in 5 of 60 runs with 1.025 times the input, against 9 of 10 for 1.2, probably because the halving counts the partial runs of failed maps (find 4).
 
-A job can still report a shortage that it outlasts, in about 1 of 15 runs under load, and `sort` fails at that point. In the one log that was traced, two maps had failed each other on a worker that seemed to have room for one, so nothing was halved. Correcting for stale heartbeats did not remove it (3 of 72 runs), and was undone. The test therefore waits for the job's end.
+A job can still report a shortage that it outlasts, in about 1 of 15 runs under load, and `sort` fails at that point. In the one log that was traced, two maps had failed each other on a worker that seemed to have room for one, so nothing was halved. Correcting for stale heartbeats did not remove it (3 of 72 runs), and was undone. The test therefore requires every job to succeed, and one of at most four to report no shortage.
+
+The model tester "core5" found that a worker reported only the sum of its disks, although a run must fit on one (find 4, on 46b7c4b). With 8 disks and 2.5 times the input, no run fitted. Workers now report `other_disks_fraction`, and the plan and the halving go by the disk with the most space. A job on several disks that each hold under four runs gets more maps.
 
 ## Cost
 
@@ -37,6 +39,6 @@ Each round of halving follows at least three failed maps, logs the file list, an
 
 ## Tests
 
-`test_scratch_of_the_documented_size_suffices_on_uneven_disks` in `tests/faults/test_scratch_recovery.py` lacked scratch before, with one file, with many, and with `--prepare`. It checks the stable order. The original script passes. `test_scratch_of_the_documented_size_suffices_for_a_stream` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
+`test_scratch_of_the_documented_size_suffices_on_uneven_disks` in `tests/faults/test_scratch_recovery.py` lacked scratch before, with one file, with many, and with `--prepare`. It checks the stable order. `test_documented_scratch_suffices_on_several_disks_of_a_worker` in `tests/faults/test_scratch_mounts.py` failed before, for raw and compressed input. The original scripts pass. `test_scratch_of_the_documented_size_suffices_for_a_stream` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
 
 `test_scratch_of_the_documented_size_suffices_for_many_ranges` in `tests/faults/test_remaining_workers.py` ended with `scratch_exhausted` under the earlier attempt.

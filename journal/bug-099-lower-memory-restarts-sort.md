@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory, or if a lost run needs a larger zstd window. It then still ignores a new `--ranges`, and leaves new files late. Repeat it with the original `--memory` to keep them.
+Known issue: An interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory. It then still leaves new files late. Repeat it with the original `--memory` to keep them.
 
 First recorded in [manual.md](manual.md), and listed as open by the model tester "known", on 2b3457f.
 
@@ -24,7 +24,7 @@ No larger worker can join a `sort`, so `PlanStage::replan_local_job` adapts the 
 
 A range that does not fit could be kept by dividing the other ranges into smaller windows. That needs query rounds with fixed outer cuts, which the rebalancer lacks, and was not built. Default ranges of a large input fill a task's memory, so they usually take the second path. A cluster's jobs are unchanged.
 
-The model tester "memory3" matched 129 random series with an independent sort, and found three faults of this change (`job_admission.cc`), which are not attempted and have no test. One command with too little memory for a zstd window, after lost scratch, discards the written ranges (find 2). A resumed `sort` to S3 advises more ranges, and then ignores `--ranges` (find 3). A new file stays late although all ranges were discarded (find 4). The change stays, since 1.2 offered only `--restart`, which discards the runs too.
+The model tester "memory3" matched 129 random series with an independent sort, and found three faults of this change (`job_admission.cc`). One command with too little memory for a zstd window, after lost scratch, made the next discard the written ranges (find 2); a sealed job now keeps its plan after any `plan_impossible`. A resumed `sort` to S3 advised more ranges, and then ignored `--ranges` (find 3); after that error, a job now takes an explicit other value. A new file stays late although all ranges were discarded (find 4). That remains: the submission chooses the files before any worker has reported its memory. The change stays, since 1.2 offered only `--restart`, which discards the runs too.
 
 ## Cost
 
@@ -32,4 +32,4 @@ After the first path, a worker runs one task at a time, also if `--memory` is la
 
 ## Tests
 
-All cases of `tests/integration/test_lower_memory.py` failed before with exit status 2. `test_interrupted_sort_resumes_with_less_memory` replaces the test of the refusal. The original script passes, with 8 further uploads. The rest has the expected failure `test_sort_keeps_a_written_range_that_exceeds_its_lower_memory`.
+The first cases of `tests/integration/test_lower_memory.py` failed before with exit status 2. `test_interrupted_sort_resumes_with_less_memory` replaces the test of the refusal. The original script passes, with 8 further uploads. Its last two tests failed before the fixes of finds 2 and 3, whose scripts pass. The rest has the expected failures `test_sort_keeps_a_written_range_that_exceeds_its_lower_memory` and `test_sort_that_discards_its_ranges_takes_a_new_file`.

@@ -18,10 +18,12 @@ A worker remembers each file that it could not unlink, and tries again every sec
 
 `unlinkat` on the subdirectory's descriptor was rejected, because it does not help on a read-only disk.
 
+The model tester "core5" found that an absence of 3 s still lost every run, and failed the job (find 1, on 46b7c4b; also in 1.2). `is_timeout_error` now includes a path below an absent mount, so reads, maps and the probe follow the rules of [bug 181](bug-181-scratch-timeouts-stop-the-job.md).
+
 ## Cost
 
-None without a failed deletion. Runs that could not be opened during the absence are still recomputed.
+None without a failed deletion. After a permanent unmount, runs count as lost after 30 s, or after 5 minutes if most workers have no other disk, instead of at once.
 
 ## Tests
 
-In `tests/faults/test_scratch_disks.py`, the runs remained before in `test_runs_are_deleted_with_their_job_after_an_absence_of_the_scratch_mount` and `test_runs_are_deleted_once_their_disk_is_writable_again`. The original script passes.
+In `tests/faults/test_scratch_disks.py`, the runs remained before in `test_runs_are_deleted_with_their_job_after_an_absence_of_the_scratch_mount` and `test_runs_are_deleted_once_their_disk_is_writable_again`. The first of these now cancels its job during the absence, since a continued job keeps its runs. All cases of `test_job_waits_for_an_absent_scratch_mount_and_keeps_its_runs` in `tests/faults/test_scratch_mounts.py` ended with `scratch_failed` before. Both scripts pass.

@@ -16,10 +16,12 @@ Each later job failed with `scratch_failed` and `ENOENT`.
 
 Before each file, the worker checks that the path still leads to its locked subdirectory, and otherwise locks a new one. While the mount is absent it does not: runs beneath the mount point would fill another disk, and be hidden by the next mount.
 
+The model tester "core5" found that a worker whose disk was mounted after its start locked a subdirectory with runs that it did not know, which then stayed (find 3, on 46b7c4b). A running worker now takes no subdirectory with runs but its own. The others stay unlocked, and are deleted with their job. Their maps rerun, unless the worker restarts first.
+
 ## Cost
 
 See [bug 90](bug-090-one-failed-scratch-directory.md).
 
 ## Tests
 
-`test_running_worker_uses_a_scratch_disk_that_was_replaced` in `tests/faults/test_scratch_disks.py` ended with `scratch_failed` before. The test of bug 160 checks that nothing is written beneath an absent mount. The original script passes.
+`test_running_worker_uses_a_scratch_disk_that_was_replaced` in `tests/faults/test_scratch_disks.py` ended with `scratch_failed` before. The test of bug 160 checks that nothing is written beneath an absent mount. In `test_runs_on_a_disk_that_is_mounted_after_the_start_are_deleted_with_their_job` (`tests/faults/test_scratch_mounts.py`), the runs remained before. Both scripts pass.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If all scratch times out for over 8 s just as a job continues or a coordinator takes over, its maps are started again although their runs are intact. The output is correct, and the runs are adopted when the disks answer. A disconnected FUSE scratch delays a job by 30 s, or by 5 minutes if most workers have one; stop those workers.
+Known issue: If all scratch times out for over 8 s just as a job continues or a coordinator takes over, its maps are started again although their runs are intact. The output is correct, and the runs are adopted when the disks answer. A disconnected FUSE scratch, or one that is unmounted for good, delays a job by 30 s, or by 5 minutes if most workers have one; stop those workers.
 
 Found by the model tester "core2" (find 12), before the release and on 2b3457f.
 
@@ -27,7 +27,7 @@ Earlier attempts:
 - Counting a map's timeouts as unavailable storage. "review2" showed that one worker with stale scratch then kept a rerun, or a new plan, from the healthy ones (finds 1 and 2), and that `EINTR` was missed (find 5).
 - Counting every worker that reports a timeout as affected. The model tester "disks3" found that one stale disk of two, or one stale file, then stalled a job for 5 minutes without naming the cause (find 2, on 85eeaca). It also found that `ENOTCONN` was missed (find 3), and that a timeout during the inventory reran every map (find 4).
 
-The model tester "memory3" (find 1) measured the price of waiting for `ENOTCONN`: a dead FUSE scratch on two of three workers stalls a job for 300 s, and on a minority for 31 s, where 1.2 took under 1 s. It stays, since 1.2 lost every run after a disconnection of 5 s.
+The model tester "memory3" (find 1) measured the price of waiting for `ENOTCONN`: a dead FUSE scratch on two of three workers stalls a job for 300 s, and on a minority for 31 s, where 1.2 took under 1 s. It stays, since 1.2 lost every run after a disconnection of 5 s. Waiting only while all workers are affected was rejected: an outage on all but one would then rerun every map on that one.
 
 ## Cost
 

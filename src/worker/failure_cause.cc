@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "input/input_errors.h"
+#include "storage/known_mounts.h"
 
 namespace rangesort::worker {
 namespace {
@@ -35,6 +36,11 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
 }  // namespace
 
 bool is_timeout_error(const Status& error) {
+  if (const std::string path = get_attached_path(error);
+      (absl::IsNotFound(error) || absl::IsUnavailable(error)) && !path.empty() &&
+      !storage::check_mount(path).ok()) {
+    return true;
+  }
   return has_error_number(error, ETIMEDOUT) || has_error_number(error, ESTALE) ||
          has_error_number(error, EINTR) || has_error_number(error, ENOTCONN) ||
          has_error_number(error, ECONNABORTED);

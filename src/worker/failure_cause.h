@@ -16,7 +16,8 @@ enum class ErrorSource {
   kStoredRun,  // A run in the RunStore.
 };
 
-// Returns whether `error` is one that a network or FUSE file system gives during an outage.
+// Returns whether `error` is one that a network or FUSE file system gives during an outage, or is
+// due to an absent mount.
 bool is_timeout_error(const Status& error);
 
 // Each returns its first argument, with a cause attached if it is an error that has none. The

@@ -244,6 +244,9 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet
                    file->get_path() == path && open_readers_.size() < options_.max_open_run_count &&
                    open_readers_.emplace(identity.name, *reader).second;
   } else {
+    if (is_transient_error(reader.status())) {
+      reader = change_error_code(reader.status(), StatusCode::kUnavailable);
+    }
     discard_copy(set.run_set_id, identity.name, path, reader.status());
   }
   // The request that needs a corrupt page reports it.
@@ -268,11 +271,12 @@ void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::s
                             const Status& reason) {
   RemovedRuns lost;
   ReadersByName::node_type closed_reader;
+  const bool is_transient = is_transient_error(reason);
   {
     const MutexLock lock(&mutex_);
     const ScratchFile* file = find_file(run_set_id, run_name);
     if (file != nullptr && file->get_path() != path) return;
-    if (is_transient_error(reason)) {
+    if (is_transient) {
       if (file == nullptr || !is_active(run_set_id)) return;
       closed_reader = open_readers_.extract(run_name);  // A stale descriptor stays so.
       const auto now = std::chrono::steady_clock::now();
@@ -283,7 +287,7 @@ void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::s
     }
     options_.on_run_lost(
         run_set_id, run_name,
-        is_transient_error(reason) ? change_error_code(reason, StatusCode::kUnavailable) : reason);
+        is_transient ? change_error_code(reason, StatusCode::kUnavailable) : reason);
   }
   if (!lost.empty()) log_warning("run_lost run_name={:016x}: {}", run_name, get_message(reason));
 }

@@ -35,10 +35,15 @@ std::string get_identity_path(const std::string& directory_path) {
 
 Result<std::string> load_worker_id(const std::string& directory_path) {
   const std::string path = get_identity_path(directory_path);
-  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
-  std::string seed = generate_random_id();
-  RS_CHECK(seed.size() == kSeedBytes);
-  if (!read_fully(file.get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
+  std::string seed(kSeedBytes, '\0');
+  // The disk may have become read-only.
+  const Result<FileDescriptor> stored = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  if (!stored.ok() && !absl::IsNotFound(stored.status())) return stored.status();
+  if (!stored.ok() ||
+      !read_fully(stored->get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
+    RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
+    seed = generate_random_id();
+    RS_CHECK(seed.size() == kSeedBytes);
     RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(seed)), 0, path));
   }
   const std::string identity = fmt::format("{} {} {}", seed, get_host_name(), directory_path);

@@ -262,7 +262,8 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
       return make_error(StatusCode::kInvalidArgument, "scratch={} must be a local directory", text);
     }
     space->root_paths_.push_back(root_path);
-    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), space->lock_subdirectory(root_path));
+    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(),
+                        space->lock_subdirectory(root_path, /*adopts_runs=*/true));
     space->probe_paths_.push_back(get_identity_path(space->directories_.back().path));
     storage::check_mount(root_path).IgnoreError();  // Makes the mount known.
   }
@@ -290,9 +291,10 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::take_subdirectory(std::strin
   return LockedDirectory{std::move(path), std::move(lock), {attributes.st_dev, attributes.st_ino}};
 }
 
-Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
-    const std::string& root_path) {
+Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(const std::string& root_path,
+                                                                      bool adopts_runs) {
   for (std::string& path : list_preferred_subdirectories(root_path, cluster_hash_)) {
+    if (!adopts_runs && has_runs(path)) continue;
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_unused_directory(path));
     if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
   }
@@ -307,6 +309,7 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
       return make_errno_error(errno, "mkdir", path);
     }
     RS_RETURN_IF_ERROR(check_path_owners(path));
+    if (!adopts_runs && has_runs(path)) continue;
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_unused_directory(path));
     if (lock.is_open()) return take_subdirectory(std::move(path), std::move(lock));
   }
@@ -348,13 +351,17 @@ Status ScratchSpace::ensure_writable_directory(size_t index) {
     // After any other error the subdirectory may still be there, and without its lock another
     // worker would get the same id.
     if (!absl::IsNotFound(cause)) return cause;
-    // After a remount, its own path still has its id.
+    // After a remount, its own path still has its id. Runs under another id are unknown to this
+    // process, and must stay unlocked to be deleted with their job.
     FileDescriptor lock;
     if (check_path_owners(directory.path).ok())
       lock = try_lock_directory(directory.path).value_or(FileDescriptor());
-    RS_ASSIGN_OR_RETURN(directory, lock.is_open()
-                                       ? take_subdirectory(directory.path, std::move(lock))
-                                       : lock_subdirectory(root_paths_[index]));
+    if (lock.is_open() && has_runs(directory.path) && reserve_worker_id(directory.path).ok()) {
+      lock = FileDescriptor();
+    }
+    RS_ASSIGN_OR_RETURN(
+        directory, lock.is_open() ? take_subdirectory(directory.path, std::move(lock))
+                                  : lock_subdirectory(root_paths_[index], /*adopts_runs=*/false));
   }
   // Other errors are left to the write, since access ignores the capabilities of the process.
   if (::access(directory.path.c_str(), W_OK) == 0 || errno != EROFS) return absl::OkStatus();
@@ -487,10 +494,17 @@ void ScratchSpace::retry_deletions() {
 
 void ScratchSpace::measure_capacity() {
   uint64_t capacity_bytes = used_bytes_;
-  for (const auto& [device, size_bytes] : get_available_bytes_by_device(root_paths_)) {
+  uint64_t max_available_bytes = 0;
+  const std::map<dev_t, uint64_t> available_bytes = get_available_bytes_by_device(root_paths_);
+  for (const auto& [device, size_bytes] : available_bytes) {
     capacity_bytes += size_bytes;
+    max_available_bytes = std::max(max_available_bytes, size_bytes);
   }
   capacity_bytes_ = std::min(capacity_bytes, limit_bytes_);
+  const uint64_t free_bytes = get_free_bytes();
+  other_disks_fraction_ = available_bytes.size() > 1 && free_bytes > max_available_bytes
+                              ? 1 - 1.0 * max_available_bytes / free_bytes
+                              : 0;
 }
 
 // A file system without O_DIRECT is not probed.

@@ -125,9 +125,11 @@ class ScratchSpace {
   // false if every disk times out.
   bool probe_disk() const;
 
-  // Neither waits for a disk.
+  // None of these waits for a disk.
   uint64_t get_free_bytes() const;
   uint64_t get_used_bytes() const { return used_bytes_; }
+  // Returns the part of the free bytes that is not on the disk with the most.
+  double get_other_disks_fraction() const { return other_disks_fraction_; }
 
  private:
   friend class ScratchFile;
@@ -144,7 +146,7 @@ class ScratchSpace {
   // Requires: `lock` is the locked directory at `path`.
   Result<LockedDirectory> take_subdirectory(std::string path, FileDescriptor lock)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Result<LockedDirectory> lock_subdirectory(const std::string& root_path)
+  Result<LockedDirectory> lock_subdirectory(const std::string& root_path, bool adopts_runs)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Locks a new subdirectory if the present one was deleted or its disk was replaced.
   Status ensure_writable_directory(size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -158,6 +160,7 @@ class ScratchSpace {
   std::string file_system_id_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
+  std::atomic<double> other_disks_fraction_ = 0;
 
   Mutex mutex_;  // Held during file system calls, so nothing that a heartbeat needs may take it.
   std::vector<LockedDirectory> directories_ ABSL_GUARDED_BY(mutex_);  // One for each root path.

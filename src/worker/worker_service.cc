@@ -226,6 +226,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_arena_bytes(memory_layout_.arena_bytes);
   hello.set_max_task_count(memory_layout_.slot_count);
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
+  hello.set_other_disks_fraction(scratch_->get_other_disks_fraction());
   hello.set_is_scratch_probe_late(probe_timer_.is_overdue());
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());
@@ -239,6 +240,7 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_scratch_free_bytes(scratch_->get_free_bytes());
   heartbeat.set_scratch_used_bytes(scratch_->get_used_bytes());
+  heartbeat.set_other_disks_fraction(scratch_->get_other_disks_fraction());
   heartbeat.set_peak_rss_bytes(get_peak_rss_bytes());
   heartbeat.set_storage_error(storage::get_storage_retry_error());
   const fetch::ServingTotals serving = fetch_server_->get_totals();

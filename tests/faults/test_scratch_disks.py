@@ -58,10 +58,10 @@ def test_runs_are_deleted_with_their_job_after_an_absence_of_the_scratch_mount(c
     namespace.run_command("mount", "--bind", disk, mount_point)
     [worker] = cluster.start(1, scratch_directory=mount_point, prefix=namespace.prefix)
     job = create_random_job(cluster, 10_000)
-    prepare_job(cluster, job)
+    job_id = prepare_job(cluster, job)["job_id"]
     assert list(disk.glob("*/*.run"))
     namespace.run_command("umount", "--lazy", mount_point)
-    cluster.run_client("submit", *job.get_options(), "--prepare", expected_status=None)
+    cluster.run_client("cancel", job_id)
     wait_until(lambda: cluster.get_worker_status(worker)["scratch_used_bytes"] == 0,
                "scratch_used_bytes=0")
     assert list(mount_point.iterdir()) == []

@@ -88,9 +88,18 @@ def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster, file_c
     for weight in weights:
         cluster.start(1, "--scratch-limit", int(1.03 * records.size * weight / sum(weights)),
                       memory="256MiB")
-    if is_prepared:
-        cluster.run_job(job.replace(options=("--prepare",)))
-    # Two maps can fail each other, so the job may report a shortage on the way.
-    status = cluster.run_job(job)
-    assert cluster.list_events(status["job_id"], "maps_divided")
-    check_output(job)
+    # In about 1 of 15 jobs two maps fail each other, and a shortage is reported on the way (bug 93).
+    # Every job must succeed, and one of four without that report, which would end a `sort`.
+    for index in range(4):
+        job = job.replace(output=f"output-{index}")
+        if is_prepared:
+            cluster.run_job(job.replace(options=("--prepare",)))
+        status = run_to_end_or_shortage(cluster, job)
+        cluster.wait_for_job(status["job_id"])
+        assert cluster.list_events(status["job_id"], "maps_divided")
+        check_output(job)
+        if status["state"] == "succeeded":
+            return
+        wait_until(lambda: not any(worker["scratch_used_bytes"] for worker in cluster.list_workers()),
+                   "the runs are deleted")
+    pytest.fail(status["blocked_reason"])

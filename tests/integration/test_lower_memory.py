@@ -6,7 +6,8 @@ import shutil
 import pytest
 
 from support.checker import check_output
-from support.records import create_job, make_records
+from support.compressors import compress_zstd
+from support.records import Job, create_job, make_records
 
 NO_MAP = "map.start=eio"
 
@@ -70,4 +71,25 @@ def test_impossible_plan_discards_no_range(cluster, storage):
     write_some_ranges(cluster, job, 1)
     assert run_sort(cluster, job, "16MiB", expected_status=1)["error"]["code"] == "plan_impossible"
     run_sort(cluster, job, "256MiB", NO_MAP, allow_reduces(1))
+    check_output(job)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_ranges_can_be_raised_as_an_impossible_plan_advises(cluster, storage):
+    job = create_job(storage, make_records(100_000), "--ranges", 2)
+    write_some_ranges(cluster, job, 1)
+    assert "use at least" in run_sort(cluster, job, "16MiB", expected_status=1)["error"]["message"]
+    job = job.replace(options=("--ranges", 100))
+    run_sort(cluster, job, "16MiB", NO_MAP)
+    check_output(job)
+
+
+def test_too_little_memory_for_the_window_of_a_lost_run_discards_no_range(cluster, tmp_path):
+    records = make_records(300_000)
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes(), "--long=25"))
+    job = Job(cluster.storage, records, options=("--ranges", 20, "--scratch", tmp_path / "runs"))
+    write_some_ranges(cluster, job, 18)
+    shutil.rmtree(tmp_path / "runs")
+    assert run_sort(cluster, job, "16MiB", expected_status=1)["error"]["code"] == "plan_impossible"
+    run_sort(cluster, job, "256MiB", allow_reduces(4))
     check_output(job)

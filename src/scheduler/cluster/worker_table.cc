@@ -72,6 +72,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.run_set_ids = {hello.stored_run_set_ids().begin(), hello.stored_run_set_ids().end()};
   worker.heartbeat.Clear();
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
+  worker.heartbeat.set_other_disks_fraction(hello.other_disks_fraction());
   worker.session_id = session_id;
   worker.relocated_job_ids.clear();
   worker.was_told_to_exit = false;

@@ -366,12 +366,18 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
   const bool takes_new_files = job.accepted_files().empty() && submission.inputs.ok() &&
                                !proto::find_late_urls(job, *files).empty();
-  const bool keeps_files =
-      !job.ranges().empty() && !takes_new_files && can_keep_files(job, difference) &&
-      serialize_selection(request) == serialize_selection(job.request()) &&
-      is_same_job(job, submission) && compare_record_count(job, request).empty() &&
-      job.provenance().bad_files().size() <=
-          static_cast<int64_t>(request.input_options().max_bad_file_count());
+  const bool lacks_plan =
+      has_failed && proto::has_code(job.error(), proto::ErrorCode::kPlanImpossible);
+  // That error may advise other ranges.
+  const bool takes_new_ranges = lacks_plan && !has_same_ranges(request, job.request()) &&
+                                !has_same_ranges(request, proto::JobRequest());
+  const bool keeps_files = !job.ranges().empty() && !takes_new_files && !takes_new_ranges &&
+                           can_keep_files(job, difference) &&
+                           serialize_selection(request) == serialize_selection(job.request()) &&
+                           is_same_job(job, submission) &&
+                           compare_record_count(job, request).empty() &&
+                           job.provenance().bad_files().size() <=
+                               static_cast<int64_t>(request.input_options().max_bad_file_count());
   if (keeps_files) {
     add_ranges_notice(job, submission);
     request.set_range_count(job.request().range_count());
@@ -379,14 +385,10 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   } else {
     RS_RETURN_IF_ERROR(submission.inputs.status());
   }
-  // The planner's errors have the output's path. If it fails a sealed job, only a plan for smaller
-  // workers was impossible.
-  const bool has_valid_plan = proto::is_sealed(job) && job.error().path() == request.output_url();
-  const bool discards_plan =
-      !has_same_ranges(request, job.request()) ||
-      request.compression() != job.request().compression() ||
-      (has_failed && proto::has_code(job.error(), proto::ErrorCode::kPlanImpossible) &&
-       !has_valid_plan);
+  // A sealed job has a valid plan, and has failed only for lack of larger workers.
+  const bool discards_plan = !has_same_ranges(request, job.request()) ||
+                             request.compression() != job.request().compression() ||
+                             (lacks_plan && !proto::is_sealed(job));
   const int64_t deadline_unix_ms = request.deadline_unix_ms();
   const bool is_running = job.state() == proto::RUNNING;
   if (!is_running) dispatcher_.queue_job(job);

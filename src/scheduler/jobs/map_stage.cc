@@ -348,6 +348,7 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
 void MapStage::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
   inherited_rerun_indexes_.erase(attempt.identity.index());
   insufficient_free_bytes_.erase(attempt.worker_index);
+  failed_disk_indexes_.erase(attempt.worker_index);
   // The start of a predecessor's attempt is unknown, and a map that skips its runs only reads.
   if (result.stored_runs().empty() ||
       !attempt.identity.attempt_id().starts_with(job_.context.get_options().epoch_id)) {
@@ -402,7 +403,7 @@ bool MapStage::has_other_host(uint32_t index) const {
 bool MapStage::checks_input_if_full(uint32_t index) const {
   const proto::JobRequest& request = job_.job.request();
   return (request.prepare() || request.input_options().max_bad_file_count() > 0) &&
-         catalog_.get_entry(index).is_size_estimated && !task_states_[index].has_lacked_scratch;
+         catalog_.get_entry(index).is_size_estimated && !task_states_[index].last_shortage;
 }
 
 bool MapStage::is_checking_input() const {
@@ -429,12 +430,7 @@ bool MapStage::try_delete_bad_runs() {
 // A split with an earlier result stays, since ranges may depend on its run.
 bool MapStage::try_halve_splits() {
   const proto::JobRecord& job = job_.job;
-  uint64_t total_free_bytes = 0;
-  uint64_t max_free_bytes = 0;
-  for (const uint64_t free_bytes : list_free_scratch_bytes(job_.cluster, job.plan())) {
-    total_free_bytes += free_bytes;
-    max_free_bytes = std::max(max_free_bytes, free_bytes);
-  }
+  const FreeScratch scratch = compute_free_scratch(job_.cluster, job.plan(), failed_disk_indexes_);
   uint64_t waiting_bytes = 0;
   std::set<uint64_t> split_ids;
   for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
@@ -444,11 +440,11 @@ bool MapStage::try_halve_splits() {
     const uint64_t half_count = entry.size_bytes / job_.layout.get_record_size() / 2;
     if (!entry.is_size_estimated && !job.mapped_splits().contains(entry.split.id()) &&
         half_count > entry.split.run_record_count() / kMaxRunDivisor &&
-        kMaxStoredRatio * entry.size_bytes > max_free_bytes) {
+        kMaxStoredRatio * entry.size_bytes > scratch.max_disk_bytes) {
       split_ids.insert(entry.split.id());
     }
   }
-  if (split_ids.empty() || total_free_bytes < waiting_bytes) return false;
+  if (split_ids.empty() || scratch.total_bytes < waiting_bytes) return false;
   halve_splits(job_.context, job, split_ids);
   job_.needs_restart = true;
   return true;
@@ -469,7 +465,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
                               bool is_final) {
   const uint32_t index = attempt.identity.index();
   const Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
-  const Failure::Cause cause = failure.cause();
+  Failure::Cause cause = failure.cause();
   if (cause == Failure::ARENA_TOO_SMALL) return false;  // See check_arena_sizes.
   if (cause == Failure::INPUT_UNREADABLE) {
     // The first such attempt had no references, and one host's errors say nothing about the file.
@@ -482,9 +478,20 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   if (failure.is_timeout() && !task_states_[index].first_timeout_time) {
     task_states_[index].first_timeout_time = job_.context.get_now();
   }
+  std::optional<Shortage>& shortage = task_states_[index].last_shortage;
   if (cause == Failure::SCRATCH_FULL) {
-    task_states_[index].has_lacked_scratch = true;
+    shortage = {worker.index, proto::convert_to_job_error(failure, worker.get_id())};
+    failed_disk_indexes_.erase(worker.index);
     record_insufficient_scratch(worker.index);
+  } else if (cause == Failure::SCRATCH_FAILED && !failure.is_timeout()) {
+    failed_disk_indexes_.insert(worker.index);
+    // The map would succeed with more space on a working disk, whichever worker has tried it last.
+    if (shortage && !failed_disk_indexes_.contains(shortage->worker_index) &&
+        is_usable_worker(job_.cluster, job_.cluster.workers.get_worker(shortage->worker_index))) {
+      cause = Failure::SCRATCH_FULL;
+    }
+  }
+  if (cause == Failure::SCRATCH_FULL) {
     is_final = is_final || (!attempt.is_optional && is_awaiting_departed_worker(index));
     if (try_delete_bad_runs() || (is_final && is_checking_input())) return false;
     if (is_final && job_.context.get_now() >= scratch_retry_time_) {
@@ -512,7 +519,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     handle_input_failure(index, failure);
   } else if (cause == Failure::SCRATCH_FULL) {
     if (job_.needs_restart || try_delete_unknown_runs(job_) || try_halve_splits()) return false;
-    job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()), scratch_timer_);
+    job_.report_shortage(shortage.value().error, scratch_timer_);
   } else {
     return cause != Failure::SCRATCH_FAILED || !try_await_scratch(index, failure);
   }

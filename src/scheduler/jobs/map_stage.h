@@ -68,12 +68,16 @@ class MapStage final : public Stage {
   bool needs_holder(const Worker& worker) const;
 
  private:
+  struct Shortage {
+    WorkerIndex worker_index;
+    proto::JobError error;
+  };
   struct Task {
     std::vector<RunName> missing_names;  // Increasing: the known runs that it must store.
     std::set<uint32_t> unreadable_host_indexes;
     std::vector<std::string> reference_urls;    // For the last file that was unreadable.
     std::optional<Instant> first_timeout_time;  // Of its scratch, since it was last not needed.
-    bool has_lacked_scratch = false;
+    std::optional<Shortage> last_shortage;      // Of scratch.
   };
 
   TaskSet::Policy create_policy();
@@ -118,6 +122,8 @@ class MapStage final : public Stage {
   // For each worker whose last map failed for lack of scratch, the most that it has since reported
   // free at the start or the end of a map.
   std::map<WorkerIndex, uint64_t> insufficient_free_bytes_;
+  std::set<WorkerIndex>
+      failed_disk_indexes_;     // The workers whose last map had an error of scratch.
   Instant scratch_retry_time_;  // Set while a map fits nowhere.
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;

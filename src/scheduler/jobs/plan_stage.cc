@@ -8,6 +8,14 @@
 #include "scheduler/tasks/slot_allocator.h"
 
 namespace rangesort::scheduler {
+namespace {
+
+// Returns the part of the worker's scratch `size_bytes` that is on its disk with the most space.
+uint64_t compute_disk_share(const Worker& worker, uint64_t size_bytes) {
+  return size_bytes - static_cast<uint64_t>(size_bytes * worker.heartbeat.other_disks_fraction());
+}
+
+}  // namespace
 
 std::vector<partition::WorkerCapacity> get_worker_capacities(
     const Cluster& cluster, std::optional<std::string_view> job_id) {
@@ -19,10 +27,10 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(
   std::vector<partition::WorkerCapacity> capacities;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!is_usable_worker(cluster, worker) || worker.scratch_failure_job_id == job_id) continue;
-    capacities.push_back(
-        {worker.hello.memory_bytes(), worker.hello.thread_count(), !skips_maps[worker.index],
-         !skips_reduces[worker.index],
-         worker.heartbeat.scratch_free_bytes() + worker.heartbeat.scratch_used_bytes()});
+    capacities.push_back({worker.hello.memory_bytes(), worker.hello.thread_count(),
+                          !skips_maps[worker.index], !skips_reduces[worker.index],
+                          compute_disk_share(worker, worker.heartbeat.scratch_free_bytes() +
+                                                         worker.heartbeat.scratch_used_bytes())});
   }
   return capacities;
 }
@@ -31,18 +39,24 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
   return worker.hello.arena_bytes() >= plan.slot_bytes() + plan.output_buffer_bytes();
 }
 
-std::vector<uint64_t> list_free_scratch_bytes(const Cluster& cluster, const proto::Plan& plan) {
+FreeScratch compute_free_scratch(const Cluster& cluster, const proto::Plan& plan,
+                                 const std::set<WorkerIndex>& excluded_indexes) {
+  FreeScratch scratch;
   std::map<std::string_view, uint64_t> free_bytes_by_scratch;
   for (const Worker& worker : cluster.workers.get_workers()) {
-    if (!is_usable_worker(cluster, worker) || !has_memory_for_plan(worker, plan)) continue;
+    if (!is_usable_worker(cluster, worker) || !has_memory_for_plan(worker, plan) ||
+        excluded_indexes.contains(worker.index)) {
+      continue;
+    }
     const std::string& shared_id = worker.hello.shared_scratch_id();
     uint64_t& free_bytes = free_bytes_by_scratch[shared_id.empty() ? worker.get_id() : shared_id];
     free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
+    scratch.max_disk_bytes = std::max(
+        scratch.max_disk_bytes, compute_disk_share(worker, worker.heartbeat.scratch_free_bytes()));
   }
-  std::vector<uint64_t> sizes;
-  sizes.reserve(free_bytes_by_scratch.size());
-  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sizes.push_back(free_bytes);
-  return sizes;
+  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch)
+    scratch.total_bytes += free_bytes;
+  return scratch;
 }
 
 uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
@@ -59,10 +73,9 @@ uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
   }
   // The log also counts lost runs, so other jobs hold at most the used space that is not this
   // job's.
-  uint64_t sum = std::max(used_bytes - std::min(used_bytes, other_bytes),
-                          std::min(used_bytes, job.shuffle_bytes()));
-  for (const uint64_t free_bytes : list_free_scratch_bytes(cluster, plan)) sum += free_bytes;
-  return sum;
+  return std::max(used_bytes - std::min(used_bytes, other_bytes),
+                  std::min(used_bytes, job.shuffle_bytes())) +
+         compute_free_scratch(cluster, plan).total_bytes;
 }
 
 std::vector<WorkerIndex> list_replaceable_workers(const ExecutionContext& job) {

@@ -16,8 +16,14 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(
 
 bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 
-// Has one entry for each usable worker with the memory for `plan`, or for those that share a disk.
-std::vector<uint64_t> list_free_scratch_bytes(const Cluster& cluster, const proto::Plan& plan);
+struct FreeScratch {
+  uint64_t total_bytes = 0;     // A shared disk counts once.
+  uint64_t max_disk_bytes = 0;  // Bounds the size of a run.
+};
+
+// Covers the usable workers with the memory for `plan`.
+FreeScratch compute_free_scratch(const Cluster& cluster, const proto::Plan& plan,
+                                 const std::set<WorkerIndex>& excluded_indexes = {});
 
 // Returns the scratch space that `job` can use on the workers that have the memory for its plan.
 // Runs of released jobs count as free: a job is planned before the workers have deleted them.
