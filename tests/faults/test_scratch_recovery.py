@@ -88,7 +88,7 @@ def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster, file_c
     for weight in weights:
         cluster.start(1, "--scratch-limit", int(1.03 * records.size * weight / sum(weights)),
                       memory="256MiB")
-    # In about 1 of 15 jobs two maps fail each other, and a shortage is reported on the way (bug 93).
+    # In about 1 of 15 jobs two maps fail each other, and a shortage is reported on the way.
     # Every job must succeed, and one of four without that report, which would end a `sort`.
     for index in range(4):
         job = job.replace(output=f"output-{index}")
@@ -100,6 +100,6 @@ def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster, file_c
         check_output(job)
         if status["state"] == "succeeded":
             return
-        wait_until(lambda: not any(worker["scratch_used_bytes"] for worker in cluster.list_workers()),
+        wait_until(lambda: all(row["scratch_used_bytes"] == 0 for row in cluster.list_workers()),
                    "the runs are deleted")
     pytest.fail(status["blocked_reason"])
