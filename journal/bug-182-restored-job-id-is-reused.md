@@ -1,8 +1,6 @@
 # Bug 182: after a state restore, a night that is sorted again keeps its job id
 
-State: partly fixed
-
-Known issue: If a night is sorted again by a job from a restored backup, without a file of which the next night skipped a copy, that copy stays refused (status 4). Sort it with `--duplicate-files keep`, in the command of "End an exclusion" in the manual.
+State: fixed
 
 Found by the model tester "core2" (find 9).
 
@@ -20,9 +18,9 @@ A pin is the job id and the manifest's `commit_time`: `URL#job_id=JOB_ID@COMMIT_
 
 Rejected: the records' checksum, which stays if the same records get other ranges; and a new id for each continued job, which would break `wait` and the staging directory.
 
-By reading, the comparisons of job ids in input lists, which serve warnings and the nightly command's check of moved outputs, still take the two outputs for one.
+The model tester "moves3" (find 6) showed that a skipped copy still identified its holder by the job id alone, and so stayed refused. It now records a hash of the pin, of the same size.
 
-The model tester "moves3" (find 6) showed that a skipped copy still identifies its holder by the job id alone. That is not attempted; it needs the commit time in `skipped_copies`. `test_night_that_a_restored_job_sorts_again_releases_the_next_nights_copy` is its expected failure.
+The `exclusions` of an input list keep the job id, by which the nightly command notices a moved output. It need not tell the two outputs apart: the second is at the same URL, and its files are compared themselves.
 
 ## Cost
 
@@ -30,4 +28,4 @@ None. No release has had the earlier form of the URL.
 
 ## Tests
 
-In `tests/faults/test_restored_state.py`, `test_pinned_url_fails_once_a_restored_job_has_sorted_its_night_again` and `test_late_job_fails_once_a_restored_job_has_sorted_its_night_again` got exit status 0 before the fix. The original script passes.
+In `tests/faults/test_restored_state.py`, `test_pinned_url_fails_once_a_restored_job_has_sorted_its_night_again` and `test_late_job_fails_once_a_restored_job_has_sorted_its_night_again` got exit status 0 before the fix. The original script passes. `test_night_that_a_restored_job_sorts_again_releases_the_next_nights_copy` in `tests/integration/test_nightly_status.py` got status 4 before the repair of that find, whose script passes.

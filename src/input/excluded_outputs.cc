@@ -92,6 +92,11 @@ uint32_t hash_source(const proto::SourceFile& source) {
                              : hash_source_version(source);
 }
 
+std::string hash_pin(const output::Manifest& manifest) {
+  return fmt::format("{:016x}", sort::hash_bytes(std::as_bytes(std::span(manifest.job_id)),
+                                                 manifest.commit_unix_ms));
+}
+
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
                                                     const proto::JobRequest& request) {
   std::vector<ListedOutput> outputs;
@@ -252,7 +257,8 @@ class ExcludedOutputReader {
     const std::string_view url = get_first_output_url(copy.output_url());
     if (url == request_.output_url()) return true;
     const auto output = std::ranges::find(excluded_.listed_outputs, url, &ListedOutput::url);
-    if (output == excluded_.listed_outputs.end() || output->manifest.job_id == copy.first_job_id())
+    if (output == excluded_.listed_outputs.end() ||
+        hash_pin(output->manifest) == copy.first_pin_hash())
       return false;
     const size_t index = output - excluded_.listed_outputs.begin();
     absl::flat_hash_set<uint32_t>& hashes = source_hashes_[index];

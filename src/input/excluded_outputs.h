@@ -31,6 +31,10 @@ struct ExcludedOutputs {
 // Returns an element of SkippedCopy.source_hashes.
 uint32_t hash_source(const proto::SourceFile& source);
 
+// Returns a value of SkippedCopy.first_pin_hash. After a restore of the state, one job can publish
+// a second output, so its ID does not suffice.
+std::string hash_pin(const output::Manifest& manifest);
+
 // Returns the finished outputs named OUTPUT-late-*, for each path of OUTPUT. Without them, the
 // advice to exclude OUTPUT would put a late file into a second output.
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,

@@ -208,11 +208,11 @@ class SortedExclusion {
   // A sibling is a source of the holder's night that this input lacks, so that it probably stays
   // when misplaced files are removed from that night.
   void record_siblings(std::span<const ListedOutput> outputs) {
-    absl::flat_hash_map<std::string_view, std::string_view> job_ids;  // By output URL.
+    absl::flat_hash_map<std::string_view, std::string> pin_hashes;  // By output URL.
     // By the URL of the night's first output.
     absl::flat_hash_map<std::string_view, std::vector<uint32_t>> source_hashes;
     for (size_t index = 0; index < outputs.size(); ++index) {
-      job_ids[outputs[index].url] = outputs[index].manifest.job_id;
+      pin_hashes[outputs[index].url] = hash_pin(outputs[index].manifest);
       std::vector<uint32_t>& hashes = source_hashes[get_first_output_url(outputs[index].url)];
       for (const proto::SourceFile& source : excluded_outputs_[index].files) {
         if (hashes.size() == kMaxSiblingCount) break;
@@ -222,7 +222,7 @@ class SortedExclusion {
     }
     for (proto::SkippedCopy& copy : *selection_.provenance.mutable_skipped_copies()) {
       const std::string_view url = get_first_output_url(copy.output_url());
-      copy.set_first_job_id(std::string(job_ids[url]));
+      copy.set_first_pin_hash(pin_hashes[url]);
       for (const uint32_t hash : source_hashes[url]) copy.add_source_hashes(hash);
     }
   }

@@ -139,7 +139,7 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
     OutputJson element = encode_file(copy.file());
     element["output"] = encode_bytes(copy.output_url());
     if (!copy.source_hashes().empty()) {
-      element["first_job_id"] = copy.first_job_id();
+      element["first_pin_hash"] = copy.first_pin_hash();
       element["source_hashes"] = fmt::format("{:08x}", fmt::join(copy.source_hashes(), ""));
     }
     return element;
@@ -169,7 +169,8 @@ void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
 }
 
 std::string serialize_files(const auto& files, const proto::InputOptions& options,
-                            const proto::Provenance* provenance, const std::string& output_url) {
+                            const proto::Provenance* provenance, const std::string& output_url,
+                            bool marks_transient_patterns) {
   DocumentWriter writer;
   writer.add_member("format_version", kInputListFormatVersion);
   writer.add_member("output", encode_bytes(output_url));
@@ -180,7 +181,8 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
   writer.add_member("max_bad_files", options.max_bad_file_count());
   add_strings("include", options.include_patterns(), writer);
   add_strings("exclude", options.exclude_patterns(), writer);
-  add_strings("transient_exclude", options.transient_exclude_patterns(), writer);
+  if (marks_transient_patterns)
+    add_strings("transient_exclude", options.transient_exclude_patterns(), writer);
   add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   writer.add_array("files", files.size(), [&](size_t index) {
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
@@ -237,14 +239,18 @@ Result<proto::DuplicatePolicy> parse_duplicate_policy(std::string_view name) {
 
 std::string serialize_input_list(const InputList& list) {
   return serialize_files(list.files, list.options, list.provenance ? &*list.provenance : nullptr,
-                         list.output_url);
+                         list.output_url, list.marks_transient_patterns);
 }
 
 std::string serialize_job_inputs(const proto::JobRecord& job) {
   const proto::PinnedInputs inputs(job);
+  // Release 1.2 neither pinned nor recorded the excluded outputs of a job that it accepted.
+  const bool is_of_release_1_2 =
+      !job.request().input_options().excluded_output_urls().empty() &&
+      (job.request().excluded_outputs().empty() || job.provenance().exclusions().empty());
   return serialize_files(inputs.get_files(), job.request().input_options(),
                          job.has_provenance() ? &job.provenance() : nullptr,
-                         job.request().output_url());
+                         job.request().output_url(), !is_of_release_1_2);
 }
 
 Result<InputList> parse_input_list(std::string_view content, const FileConsumer& consume_file) {
@@ -271,7 +277,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
     decode_file(element, *copy.mutable_file());
     copy.set_output_url(element["output"].get_bytes());
     if (!element.has_member("source_hashes")) return;
-    copy.set_first_job_id(element["first_job_id"].get_string());
+    copy.set_first_pin_hash(element["first_pin_hash"].get_string());
     decode_hashes(element["source_hashes"], *copy.mutable_source_hashes());
   };
   const auto add_exclusion = [&](const JsonField& element) {
