@@ -18,7 +18,7 @@ A published range's checksum is taken from its digest, so a restored output is c
 
 The refusal for an unreadable file now says that the input may have changed, and gives the read error. Its reason is `input_unreadable`, unless another file has changed. The nightly command takes an unknown refusal of a published night for another job's output, so it handles this reason like `input_changed`, with its own message.
 
-With `--exclude-sorted`, which a night with neighbours has, the listing can fail on the file first. That refusal names the read error and has no reason, so the nightly command exits with status 2, as before.
+With `--exclude-sorted`, which a night with neighbours has, the listing refuses the file first. That refusal had no reason, so the nightly command exited with status 2 and checked no other night. If each refused file is unreadable, the reason is now `input_unreadable` there too.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A repeated merge reads up to 4 GiB of a restored output.
 
 ## Tests
 
-In `tests/integration/test_repeat_comparison.py`, the tests of the restored input, of the refusal and of the nightly command failed before their fixes. `test_unreadable_file_hides_no_change_of_another` guards `input_changed`. Both original scripts pass.
+In `tests/integration/test_repeat_comparison.py`, the tests of the restored input, of the refusal and of the nightly command failed before their fixes, the last one also with a neighbour. `test_unreadable_file_hides_no_change_of_another` guards `input_changed`. Both original scripts pass.

@@ -95,7 +95,7 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
   std::vector<uint32_t> file_indexes;
   std::vector<proto::InputFile> files;  // Of file_indexes, with their current versions.
   uint64_t compared_bytes = 0;
-  size_t unreadable_count = 0;
+  std::vector<uint32_t> unreadable_indexes;  // Ascending.
   const auto compare_files = [&]() -> Status {
     const uint32_t record_size = job.request().record_size();
     RS_ASSIGN_OR_RETURN(
@@ -104,7 +104,7 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
     for (size_t index = 0; index < files.size(); ++index) {
       const proto::InputFile& file = files[index];
       read_error.Update(contents[index].status());
-      if (!contents[index].ok()) ++unreadable_count;
+      if (!contents[index].ok()) unreadable_indexes.push_back(file_indexes[index]);
       if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
           sort::is_same_content(contents[index]->digest(), file.digest())) {
         versions[file_indexes[index]] = file.version();
@@ -130,8 +130,10 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
     }
   }
   RS_RETURN_IF_ERROR(compare_files());
-  if (!difference.has_same_files() ||
-      versions.size() + unreadable_count < difference.other_versions.size()) {
+  // With --exclude-sorted, the listing refuses an unreadable file.
+  if (!difference.missing_indexes.empty() || !difference.resized_indexes.empty() ||
+      !std::ranges::includes(unreadable_indexes, difference.refused_indexes) ||
+      versions.size() + unreadable_indexes.size() < difference.other_versions.size()) {
     read_error = {};
   }
   if (!versions.empty()) proto::set_pinned_versions(job, versions);

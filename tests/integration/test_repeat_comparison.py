@@ -65,10 +65,14 @@ def test_unreadable_file_hides_no_change_of_another(cluster, is_deleted):
     assert json.loads(result.stdout)["error"]["reason"] == "input_changed"
 
 
-def test_nightly_command_reports_an_unreadable_file_as_such(cluster):
+@pytest.mark.parametrize("has_neighbour", [False, True])
+def test_nightly_command_reports_an_unreadable_file_as_such(cluster, has_neighbour):
     drop_capabilities(cluster)
     cluster.start(1)
     nights = Nights(cluster)
+    if has_neighbour:
+        nights.deliver_file("2027-02-28", "a.dat")
+        nights.sort_day("2027-02-28")
     nights.deliver_file("2027-03-01", "a.dat")
     nights.sort_day("2027-03-01")
     path = cluster.storage.root / "scans/2027-03-01/a.dat"

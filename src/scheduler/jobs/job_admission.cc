@@ -503,7 +503,8 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   }
   if (const std::string change = compare_input(published, submission);
       is_compared && !change.empty()) {
-    RS_RETURN_IF_ERROR(submission.inputs.status());
+    // With --exclude-sorted, the listing has refused the unreadable file too.
+    if (submission.comparison_error.ok()) RS_RETURN_IF_ERROR(submission.inputs.status());
     const Status error =
         make_error(StatusCode::kInvalidArgument,
                    "output={} holds the result of job_id={}, whose input changed: {}; nothing "
