@@ -274,7 +274,8 @@ get_output_url() {
 
 # A night's outputs have the indexes from `start_indexes`, which is 1 if it lacks its first output,
 # to before `end_indexes`. `job_urls` has the first output's URL as JSON text, with links resolved.
-declare -A start_indexes end_indexes job_urls output_errors
+# `removed_source_urls` has the first file that was withdrawn after the first output's job read it.
+declare -A start_indexes end_indexes job_urls output_errors removed_source_urls
 
 # Usage: find_outputs DAY_OFFSET
 find_outputs() {
@@ -283,7 +284,9 @@ find_outputs() {
   for ((index = 0; ; ++index)); do
     url=$(get_output_url "$1" "$index")
     if run_quietly ranges --json "$url"; then
-      continue
+      if ((index == 0)) && [[ $reply =~ \"removed_sources\":\[(\"([^\"\\]|\\.)*\") ]]; then
+        removed_source_urls[$1]=${BASH_REMATCH[1]}
+      fi
     elif has_member code '"data_loss"'; then
       # A damaged output still has its sources, and must not prevent tonight's job.
       output_errors[$url]=$reply
@@ -538,21 +541,33 @@ check_ended_exclusions() {
 to sort it, see nightly.md#end-an-exclusion; to leave it out, exclude it by another pattern"
 }
 
+# Usage: check_inherited_exclusions OPTION... Reports a file that only the pattern of an earlier
+# repeat leaves out. This command may follow the file's repair.
+check_inherited_exclusions() {
+  local reply
+  reply=$(get_late_selection "$@")
+  has_reason all_sorted || has_no_records ||
+    [[ $reply == "$(get_late_selection "$@" --inherit-exclude "$(get_last_output_url 0)")" ]] ||
+    report_problem "$EXIT_INCOMPLETE" "a late file is not sorted, because an earlier command \
+excluded it: to sort it, see nightly.md#end-an-exclusion; to leave it out, pass that --exclude again"
+}
+
 # Usage: sort_own_late_files OPTION... As sort_late_files, for this command's night.
 sort_own_late_files() {
+  local inherits_patterns=false has_exclusions=false options
+  options=(--check-exclusions "$(get_last_output_url 0)")
+  if $has_other_nights; then
+    ((end_indexes[0] == 1)) || inherits_patterns=true
+    if $excludes_outputs || [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; then
+      has_exclusions=true
+    fi
+  fi
   # The patterns that earlier repeats have recorded apply to this one too.
-  local inherited_options=()
-  if $has_other_nights && ((end_indexes[0] > 1)); then
-    inherited_options=(--inherit-exclude "$(get_last_output_url 0)")
-  fi
-  if $has_other_nights &&
-    { $excludes_outputs || [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; }; then
-    record_exclusions "$@"
-    sort_late_files 0 "$@" "${inherited_options[@]}"
-    check_ended_exclusions "$@"
-  else
-    sort_late_files 0 "$@" "${inherited_options[@]}"
-  fi
+  ! $inherits_patterns || options+=(--inherit-exclude "$(get_last_output_url 0)")
+  ! $has_exclusions || record_exclusions "$@"
+  sort_late_files 0 "$@" "${options[@]}"
+  ! $has_exclusions || check_ended_exclusions "$@"
+  ! $inherits_patterns || check_inherited_exclusions "$@"
 }
 
 # Compares `expected_count` with the total of the night's outputs.
@@ -642,7 +657,8 @@ verify_outputs() {
       report_problem "$EXIT_FAILURE" "output=$url is damaged or unreadable: ${output_errors[$url]}"
     elif [[ $verification == none ]] || (($1 != 0 && index == 0)); then
       continue
-    elif run_with_retries verify "$url" "${client_options[@]}" "${options[@]}"; then
+    elif run_with_retries verify "$url" "${client_options[@]}" "${options[@]}" \
+      ${timeout:+"--timeout=$timeout"}; then
       echo "$reply" >&2
     else
       local exit_status=$? message="output=$url is not verified. $reply"
@@ -793,6 +809,9 @@ check_night() {
     ! $is_count_unchecked || check_record_count
   elif ((${start_indexes[$1]} == 0)); then
     sort_inherited_files "$1" "${options[@]}"
+    [[ -z ${removed_source_urls[$1]-} ]] || report_problem "$EXIT_INCOMPLETE" \
+      "output=${first_urls[$1]} may be incomplete, because file=${removed_source_urls[$1]} was \
+withdrawn before its commit: restore any lost file of its removed_sources, and sort that night again"
   elif (($1 < 0)); then
     check_unsorted_night "$1" "${options[@]}"
   fi
@@ -842,8 +861,18 @@ check_window_overlap() {
   done
 }
 
+# Usage: exists_for_coordinator OUTPUT_URL. Only an output holds all of its own files.
+exists_for_coordinator() {
+  probe_input --input "$1" --exclude-sorted "$1" || has_reason all_sorted || has_reason no_records
+}
+
+exit_with_invisible_output() {
+  exit_with_error "$EXIT_USAGE" \
+    "output=$1 exists for the coordinator, but not on this host: mount its storage here"
+}
+
 # Without the outputs' mount, this host would exclude nothing. The coordinator must agree about
-# each first output that this host does not see. Only an output holds all of its own files.
+# each first output that this host does not see.
 check_outputs_are_visible() {
   local offset url min_offset=0 max_offset=0
   # The late job of another night excludes that night's window.
@@ -855,11 +884,15 @@ check_outputs_are_visible() {
   for ((offset = min_offset - window_days; offset <= max_offset + window_days; ++offset)); do
     ((offset != 0 && ${start_indexes[$offset]} != 0)) || continue
     url=$(get_output_url "$offset" 0)
-    if probe_input --input "$url" --exclude-sorted "$url" ||
-      has_reason all_sorted || has_reason no_records; then
+    if exists_for_coordinator "$url"; then
       find_outputs "$offset" # A command on another host may have published it.
-      ((${start_indexes[$offset]} == 0)) || exit_with_error "$EXIT_USAGE" \
-        "output=$url exists for the coordinator, but not on this host: mount its storage here"
+      ((${start_indexes[$offset]} == 0)) || exit_with_invisible_output "$url"
+    fi
+  done
+  for ((offset = -neighbour_days; offset <= neighbour_days; ++offset)); do
+    url=$(shift_date "$offset" "$output_url")
+    if ((offset != 0)) && ! has_output "$url" && exists_for_coordinator "$url"; then
+      has_output "$url" || exit_with_invisible_output "$url"
     fi
   done
 }

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. If `OUTPUT_URL` and `INPUT_URL` share no date, or 1.2 sorted the night, a repeat sorts the files of a moved `--exclude-sorted` output again unless it names the new URL, even if another job has reused the old one; always name the new URL. A first output of 1.2 still excludes its neighbours at their old URLs after a move; delete the old outputs, but keep their bucket, for three nights. A late file that a repeat left out with `--exclude` stays unsorted after its repair, with status 0; end the exclusion as the manual describes.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. After the outputs are copied or moved, a first output of 1.2 still excludes its neighbours at their old URLs, so a late file that only an old neighbour holds stays unsorted, with status 0; delete the old outputs, but keep their bucket, for three nights.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -52,7 +52,7 @@ The model tester "final2" found, on bfb08d1:
 
 Since the fix of bug 184, a dated night records each file that it leaves to another output, and such a file is refused once no output holds it. That closes find 11, a reused URL with another file of the same night, and find 5 of the model tester "operator3" (the night's own repeat, on 6491d93). The refusal of a whole job is therefore no longer needed for a neighbouring night, which closes find 2. Of that tester's other finds:
 
-- Find 6: a list of 1.2 has no holders. Each of its excluded outputs now counts as one, unless it is named like another night. Another date alone missed `urgent-2027-03-02` (find 3 of the model tester "nightly3"). The rest of that find is open: the night's own repeat gets no such refusal, because it is the way on. Without a job id, a later commit time shows a replacement.
+- Find 6: a list of 1.2 has no holders. Each of its excluded outputs now counts as one, unless it is named like another night. Another date alone missed `urgent-2027-03-02` (find 3 of the model tester "nightly3"). The night's own repeat is described below. Without a job id, a later commit time shows a replacement.
 - Find 7, a regression: an output of another record size at a recorded URL refused the late job. It cannot hold a file of the night, so it is left out.
 - Finds 9, 10 and 14, regressions: after the outputs were copied or moved, their recorded URLs still led to the old directory. An output there hid a file with status 0, and a missing or unreadable one refused late files. An input list now has its own `output` URL, and `src/output/relocation.cc` moves the recorded URLs with it. A late output of 1.2 shows that URL by its excluded first output. Falling back to the old URL was rejected, since a night that is deleted to be sorted again would then hide its files. If one output is moved alone, the copies that it skipped are therefore refused until their holder is named.
 
@@ -60,13 +60,23 @@ The model tester "core3" (find 1) showed that the comparison of outputs with dif
 
 The model tester "moves3" showed that the relocation also moved an unrelated sibling: after `/data/sorted` became `/volume/sorted`, `/data/claims` was sought in `/volume`, and its files were sorted again. An output outside the moved one's parent now keeps its URL if it exists only there, which costs two `stat` or HEAD requests. `test_excluded_output_beside_the_moved_directory_keeps_its_url` failed before. So does any output if the moved one has left a link (its find 2, `test_nights_that_leave_links_keep_their_unmoved_holder`).
 
-Its find 4 follows from the rule that a repeat's pattern lasts: a late file that was excluded as bad stays unsorted after its repair, with exit status 0. The repair procedure now names the step that ends the exclusion.
+Its find 4 followed from the rule that a repeat's pattern lasts: a late file that was excluded as bad stayed unsorted after its repair, with exit status 0. Sorting it would publish a file that was excluded on purpose, and the two look alike. A repeat that leaves a file out only for an inherited pattern now exits with status 4, and names both ways on.
 
 The model tester "splits3" (find 2) showed that an undated output with the nights' base name counted as another night, so its move went unnoticed for a night of 1.2. A night needs a date again. The third case of `test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed` failed before.
 
+A night without a date, or of 1.2, records no single file that it left to another output. Its own repeat sorted those files again once that output was moved. The repeat's late job now has `--check-exclusions`, which refuses it unless it names that output's job or a merge with files of the input; for a night of 1.2, any new output. If no output holds the files, the command that ends an exclusion sorts them. Recording the files was rejected for its size, as in bug 184.
+
+The model tester "operator5" (finds 1 and 2, the first a regression) showed that a job which 1.2 accepted and this release published had `transient_exclude` in its list, and so passed on another night's pattern, and lost its excluded output. Such a job has neither pins nor `exclusions`, and its list now lacks the member.
+
+## What remains
+
+A refused command leaves no record. A day with only excluded files and a missed day whose files match tonight's pattern thus leave the same input and outputs, and only the second needs the alarm. Publishing an empty output instead of the refusal was rejected: a day with a checksum file and no scans would exit with 0.
+
+A first output of 1.2 does not record its own URL, so nothing shows that it was moved. Ignoring its recorded neighbours was rejected: with a window of 0 or `--exclude-sorted`, they alone show which files of an undated input are sorted.
+
 ## Cost
 
-Four new options of `submit`, and two optional members of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. The client reads the input list of a replaced `--exclude-sorted` output.
+Five new options of `submit`, and two optional members of the input list. For each other night, the script's host reads the input lists of its outputs. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing. A late job reads the lists of the outputs to which its night left files. The list of a late output of 1.2 is read twice. A job that the client has refused in advance is now listed too. Each repeat reads its night's input lists, and with a late output takes one or two more dry runs. The client reads the input list of a replaced `--exclude-sorted` output.
 
 ## Tests
 
@@ -78,4 +88,6 @@ For finds 3, 4, 6 and 9 of "nightly2", these failed on their exit status or reco
 
 For find 3 of "final2", `test_next_night_does_not_sort_the_file_of_a_moved_output_whose_url_is_reused` got status 0 before the fix. `test_excluded_output_that_is_sorted_again_blocks_no_late_file` has the nearest case without a refusal.
 
-`tests/integration/test_nightly_holders.py` has the reused URLs, the merge, the undated input and the list of 1.2. All failed on 6491d93, except two nearest ordinary cases: the cumulative input, and the deleted neighbour of 1.2. `test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line` got status 4 there. The tests of copied and moved outputs in the same file, and `test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat_until_it_is_ended`, failed on 6315ee0 on their records or exit status.
+`tests/integration/test_nightly_holders.py` has the reused URLs, the merge, the undated input and the list of 1.2. All failed on 6491d93, except two nearest ordinary cases: the cumulative input, and the deleted neighbour of 1.2. `test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line` got status 4 there. The tests of copied and moved outputs in the same file, and `test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat_until_it_is_ended`, failed on 6315ee0 on their records or exit status. That test now expects status 4 of the plain repeat.
+
+In `tests/integration/test_nightly_status.py`, all cases of `test_repeat_does_not_sort_the_unrecorded_file_of_a_missing_output`, and `test_plain_repeat_reports_a_repaired_file_that_an_earlier_repeat_excluded`, got status 0 before. `src/output/input_list_test.cc` covers the jobs of 1.2. The testers' scripts pass.

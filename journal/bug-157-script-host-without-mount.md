@@ -22,6 +22,8 @@ The model tester "core2" (find 14) showed that the late job of another night exc
 
 Its find 15 was status 2 if the host lost the mount during the job. An output that has vanished by its verification now ends the command with status 3 (`test_host_that_loses_the_outputs_after_the_job_reports_an_unknown_outcome`). With `RANGESORT_NIGHTLY_VERIFY=none`, the other nights' checks still give status 4.
 
+The model tester "core5" (find 6) showed that a night with `--exclude-sorted` and an undated input did not check the neighbours that it excludes. It does now, for up to six dry runs. `test_host_without_the_outputs_starts_no_job_for_a_night_with_an_exclusion` in `tests/integration/test_nightly_status.py` failed before.
+
 ## Cost
 
 One dry run for each other night without an output: usually three.

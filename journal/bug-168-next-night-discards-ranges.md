@@ -2,13 +2,13 @@
 
 State: open
 
-Known issue: A failed night writes all its ranges again if a neighbouring night was published meanwhile; the output is right. Repeat a failed night before the next one starts.
+Known issue: A failed night with a new input file writes all its ranges again if a neighbouring night was published meanwhile, or any night that shares an undated input; the output is right. Repeat a failed night before the next one starts.
 
 Found by the model tester "core" (find 16), on 2b3457f.
 
 ## Symptom
 
-All 200 ranges were written again, although none of the job's files had changed.
+All 200 ranges were written again, although none of the job's files had changed. Without a new file, they are kept.
 
 ## Cause
 

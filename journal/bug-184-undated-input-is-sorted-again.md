@@ -48,7 +48,7 @@ Rejected:
 
 The locks are files of one user on one host. Two commands that both find no unfinished job, and then submit, do not see each other, and the final comparison covers only a window. Comparing all outputs there would give status 4 for ever to a constant report that two distant nights hold by design. The coordinator would have to expand the glob at each seal, which was not built.
 
-A file cannot be recognized once all outputs that have sorted or recorded it are deleted, nor a copy under another name that only 1.2 skipped, once its original is removed. The changelog has the step.
+A file cannot be recognized once all outputs that have sorted or recorded it are deleted, nor a copy under another name that only 1.2 skipped, once its original is removed. The changelog has the step. Its first version had the files removed within the window, where they count as withdrawn (find 7 of the model tester "operator5").
 
 ## Cost
 

@@ -1,8 +1,6 @@
 # Bug 195: the next night exits with 0 although a night lacks a removed prepared file
 
-State: open
-
-Known issue: If a prepared file is removed before its night, that night's commands exit with 4 and readers warn, but the commands of the following nights exit with 0. Act on the night's own status.
+State: fixed
 
 Found by the model tester "operator3" (find 15), on 6491d93. Release 1.2 has it too.
 
@@ -16,8 +14,12 @@ The next night exited with 0. For a file that is removed after the commit, it ex
 
 ## Fix
 
-None was built. That member never changes, and stays after a deliberate removal or a restoration (bugs 133 and 170). Reporting it would give three more correct nights status 4, so those bugs must be fixed first.
+`ranges --json` has `removed_sources`, and the check of another night reports a first output that has any, with status 4. A command thus agrees with that night's own.
+
+## Cost
+
+No request. That member never changes, so a night that bugs 133 and 170 leave at status 4 now gives it to the commands of its window too, until it is sorted again. So does a night that found a neighbour's file withdrawn from an undated input, which the manifest does not tell from its own.
 
 ## Tests
 
-`test_next_night_reports_a_removed_file_of_the_preceding_night` in `tests/known_bugs/test_known_nightly.py` is the expected failure.
+`test_next_night_reports_a_removed_file_until_its_night_is_sorted_again` in `tests/integration/test_nightly_status.py` got status 0 before the fix.

@@ -30,14 +30,32 @@ uint64_t sum_task_bytes(const Tasks& tasks) {
   return size_bytes;
 }
 
-Result<TaskResults> run_tasks_on_workers(const client::ClientOptions& options, const Tasks& tasks,
-                                         std::function<void(double)> show_progress) {
+// Returns false only if the coordinator confirms it.
+bool has_alive_worker(const client::ClientOptions& options, client::StopSource& stop) {
+  Result<client::CoordinatorClient> client = client::CoordinatorClient::create(options, stop);
+  return !client.ok() || client->count_alive_workers().value_or(1) > 0;
+}
+
+Result<TaskResults> run_tasks_on_workers(client::ClientOptions options, const Tasks& tasks,
+                                         const std::function<void(double)>& show_progress) {
+  // A repeated command starts its tasks again, so the timeout must not end one that can finish.
+  const auto timeout = std::exchange(options.timeout, std::nullopt);
   client::StopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options, stop));
   RS_ASSIGN_OR_RETURN(const uint32_t worker_count, client.count_alive_workers());
   if (worker_count == 0) console::print_diagnostic_line("blocked: no worker is connected");
-  client.set_progress_callback(std::move(show_progress));
+  auto activity_time = std::chrono::steady_clock::now();
+  double last_fraction = 0;
+  client.set_progress_callback([&](double fraction) {
+    show_progress(fraction);
+    const auto now = std::chrono::steady_clock::now();
+    if (std::exchange(last_fraction, fraction) != fraction) activity_time = now;
+    if (!timeout || now - activity_time <= *timeout) return;
+    activity_time = now;
+    if (!has_alive_worker(options, stop))
+      stop.request_stop(absl::DeadlineExceededError("--timeout expired: no worker is connected"));
+  });
   proto::ClientRequest request;
   request.mutable_batch()->mutable_tasks()->Add(tasks.begin(), tasks.end());
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));

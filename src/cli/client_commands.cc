@@ -139,6 +139,8 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
                         client::add_series_outputs(options.series_glob, request));
     for (const std::string& warning : warnings) console::print_warning(warning);
   }
+  if (!options.checked_output_url.empty())
+    RS_RETURN_IF_ERROR(client::check_exclusions(options.checked_output_url, request));
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));

@@ -266,6 +266,9 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
               options.inherited_output_url);
   set.add_url({"--inherit-exclude", "OUTPUT", "Add only the --exclude patterns of this output"},
               options.pattern_output_url);
+  set.add_url(
+      {"--check-exclusions", "OUTPUT", "Refuse late files if an output it excluded is gone"},
+      options.checked_output_url);
   set.add_string({"--series", "GLOB", "Skip the files that stayed in these outputs' input"},
                  options.series_glob);
   set.add_flag("--replace-exclusions", "With --inherit-options, ignore the given --exclude",
@@ -319,6 +322,8 @@ void declare_verify(OptionSet& set, CommandOptions& options) {
   set.add_flag("--output-only", "Check the output against its manifest, without the input",
                options.is_output_only)
       ->excludes(input);
+  set.add_value({"--timeout", "DURATION", "Exit with status 3 after this long without a worker"},
+                options.client.timeout, parse_duration);
   declare_connection_config(set, options);
   declare_client(set, options);
 }

@@ -36,6 +36,7 @@ struct CommandOptions {
   std::string connection_config_file;  // A job's file, of which only the connection keys apply.
   std::string inherited_output_url;
   std::string pattern_output_url;  // --inherit-exclude
+  std::string checked_output_url;  // --check-exclusions
   std::string series_glob;
   bool replaces_exclusions = false;
   bool records_exclusions = false;

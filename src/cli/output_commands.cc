@@ -106,6 +106,7 @@ void print_ranges_json(const output::OutputReader& reader) {
        {"first_input_url", manifest.input_urls.empty() ? "" : manifest.input_urls[0]},
        {"late_files", manifest.late_files},
        {"changed_files", manifest.changed_files},
+       {"removed_sources", manifest.removed_sources},
        {"ranges", ranges}});
 }
 

@@ -199,6 +199,15 @@ bool apply_options(const std::string& output_url, const NightOptions& night,
   return has_new_exclusion;
 }
 
+bool has_input_file(const RecordedJob& job, const output::OutputSources& sources) {
+  proto::JobRequest request;
+  request.mutable_input_urls()->Add(job.manifest.input_urls.begin(), job.manifest.input_urls.end());
+  const input::InputMatcher matcher(request);
+  return std::ranges::any_of(sources.files, [&](const proto::SourceFile& source) {
+    return matcher.is_selected(source.url());
+  });
+}
+
 // Whether the output that `job` recorded as `holder` is absent, or was replaced by one without a
 // file of the job's input.
 Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& holder) {
@@ -209,12 +218,21 @@ Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& h
     return false;
   RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
                       output::read_sources(holder.output_url(), *manifest));
-  proto::JobRequest request;
-  request.mutable_input_urls()->Add(job.manifest.input_urls.begin(), job.manifest.input_urls.end());
-  const input::InputMatcher matcher(request);
-  return std::ranges::none_of(sources.files, [&](const proto::SourceFile& source) {
-    return matcher.is_selected(source.url());
-  });
+  return !has_input_file(job, sources);
+}
+
+// Whether one of `urls` is `holder` after a move, or a merge with files of the input of `job`.
+// Release 1.2 recorded neither the holder's job nor whether it had such files, so any URL counts.
+Result<bool> has_successor(const RecordedJob& job, const proto::Exclusion& holder,
+                           const std::vector<std::string>& urls) {
+  if (holder.job_id().empty()) return !urls.empty();
+  for (const std::string& url : urls) {
+    RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url));
+    if (manifest.job_id == holder.job_id()) return true;
+    RS_ASSIGN_OR_RETURN(const output::OutputSources sources, output::read_sources(url, manifest));
+    if (sources.has_earlier_output && has_input_file(job, sources)) return true;
+  }
+  return false;
 }
 
 // Whether `holder_url` is an output of the night of `output_url`, or of another night. Those share
@@ -252,8 +270,40 @@ Status inherit_exclude_patterns(const std::string& output_url, proto::JobRequest
   return {};
 }
 
+Status check_exclusions(const std::string& output_url, proto::JobRequest& request) {
+  const proto::InputOptions& options = request.input_options();
+  if (options.duplicate_files() == proto::DUPLICATES_KEEP) return {};
+  RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+  const RecordedJob& job = night.job;
+  // The coordinator refuses just the files in the skipped_copies of such a night.
+  if (job.marks_transient_patterns &&
+      (output::is_dated_night(output_url, job.manifest.input_urls) ||
+       !options.series_output_urls().empty()))
+    return {};
+  std::vector<std::string> new_urls;
+  for (const std::string& url :
+       subtract_patterns(options.excluded_output_urls(), job.options.excluded_output_urls())) {
+    if (!is_nightly_output(url, output_url, job.manifest)) new_urls.push_back(url);
+  }
+  for (const proto::Exclusion& holder : job.holders) {
+    if (is_nightly_output(holder.output_url(), output_url, job.manifest)) continue;
+    RS_ASSIGN_OR_RETURN(const bool is_missing, is_holder_missing(job, holder));
+    if (!is_missing) continue;
+    RS_ASSIGN_OR_RETURN(const bool is_named, has_successor(job, holder, new_urls));
+    if (is_named) continue;
+    request.set_listing_refusal(fmt::format(
+        "output={} left files of this input to output={}, which is missing or was replaced, so "
+        "they may already be sorted; if that output was moved or merged, add the new URL to "
+        "--exclude-sorted; if no output holds them, sort them into output={} with "
+        "--exclude-sorted {}",
+        output_url, holder.output_url(), request.output_url(), get_first_output_url(output_url)));
+  }
+  return {};
+}
+
 Status record_exclusions(const std::string& output_url, proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
+  proto::JobRequest given_request = request;
   const bool has_new_exclusion = apply_options(output_url, night, request);
   proto::InputOptions& options = *request.mutable_input_options();
   if (!has_new_exclusion) {
@@ -262,6 +312,11 @@ Status record_exclusions(const std::string& output_url, proto::JobRequest& reque
                    "--record-exclusions: no exclusion is new to output={}", output_url),
         kReasonAllSorted);
   }
+  // The new output would not pass on a missing one.
+  given_request.clear_listing_refusal();
+  RS_RETURN_IF_ERROR(check_exclusions(output_url, given_request));
+  if (!given_request.listing_refusal().empty())
+    return absl::InvalidArgumentError(given_request.listing_refusal());
   // Without input, the job succeeds whatever the state of the late files.
   options.clear_transient_exclude_patterns();
   if (std::ranges::count(options.exclude_patterns(), "*") == 0) {

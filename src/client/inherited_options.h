@@ -16,6 +16,11 @@ Status inherit_options(const std::string& output_url, proto::JobRequest& request
 // As inherit_options, but only adds the exclude patterns.
 Status inherit_exclude_patterns(const std::string& output_url, proto::JobRequest& request);
 
+// Sets the listing_refusal of `request` if the night of `output_url` has left files without a
+// record to an output that is now missing, unless `request` excludes its successor or keeps
+// duplicates.
+Status check_exclusions(const std::string& output_url, proto::JobRequest& request);
+
 // As inherit_options, but `request` sorts no file, and its output passes on its own
 // exclusions too. Fails with kReasonAllSorted if each of those is already inherited or has ended.
 Status record_exclusions(const std::string& output_url, proto::JobRequest& request);

@@ -1,12 +1,10 @@
 """A file that a night left to another output under its own URL is not sorted a second time."""
 
-import shutil
-
 import pytest
 
 from support.checker import read_manifest
 from support.inputs import read_input_list
-from support.nightly import Nights, convert_input_list_to_release_1_2
+from support.nightly import Nights, convert_input_list_to_release_1_2, relocate_outputs
 
 DAYS = [f"2027-03-0{index}" for index in range(1, 6)]
 
@@ -233,14 +231,6 @@ def test_deleted_neighbour_of_a_night_of_release_1_2_blocks_no_late_file(nights)
     nights.sort_day(DAYS[2])
     del nights.deliveries[0]
     nights.check_outputs()
-
-
-def relocate_outputs(nights):
-    """Switches to a copy of the storage, with a link to the same input, and keeps the original."""
-    old_root = nights.storage.root
-    nights.storage.root = old_root / "volume"
-    shutil.copytree(old_root / "sorted", nights.storage.root / "sorted")
-    (nights.storage.root / "scans").symlink_to(old_root / "scans")
 
 
 def sort_night_with_late_output(nights, is_of_release_1_2):

@@ -119,8 +119,8 @@ def test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat_until_it_is_ended
     nights.sort_day(DAYS[0], "--exclude", "replay*")
     nights.deliver_file(DAYS[0], "b.dat")
     del nights.deliveries[2]
-    for day in DAYS[:2]:
-        nights.sort_day(day)
+    nights.sort_day(DAYS[0], expected_status=4)
+    nights.sort_day(DAYS[1])
     nights.check_outputs()
     end_exclusion(nights)
     nights.deliveries.append(replayed)

@@ -1,12 +1,10 @@
 """Open bugs of the nightly script."""
 
-import shutil
-
 from support.cluster import BINARY
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
-from support.nightly import SEARCH_PATH, Nights
+from support.nightly import SEARCH_PATH, Nights, convert_input_list_to_release_1_2, relocate_outputs
 from support.process import wait_until
 
 DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
@@ -98,55 +96,19 @@ exec {BINARY} "$@"
             nights.check_outputs()
 
 
-@mark_known_bug(194)
-def test_timeout_ends_a_verification_without_workers(cluster):
-    cluster.start(1)
-    nights = Nights(cluster)
-    nights.deliver_file(DAY, "a.dat")
-    nights.sort_day(DAY)
-    cluster.workers[0].kill()
-    wait_until(lambda: cluster.list_workers()[0]["state"] == "lost", "the loss of the worker")
-    nightly = nights.start_day(DAY, "--timeout", "1s", RANGESORT_NIGHTLY_ATTEMPTS="1")
-    wait_until(lambda: "no worker is connected" in nightly.log_path.read_text(), "the verification")
-    with expect_bug():
-        wait_until(lambda: not nightly.is_running(), "the exit", timeout_seconds=4)
-
-
-@mark_known_bug(195)
-def test_next_night_reports_a_removed_file_of_the_preceding_night(cluster, storage):
+@mark_known_bug(122)
+def test_original_neighbour_hides_no_file_from_a_copied_night_of_release_1_2(cluster, storage):
     cluster.start(1)
     nights = Nights(cluster)
     for day, name in ((DAY, "a.dat"), (DAY, "b.dat"), (NEXT_DAY, "a.dat")):
         nights.deliver_file(day, name)
-    nights.sort_day(DAY, "--prepare")
-    storage.delete_file(f"scans/{DAY}/b.dat")
-    nights.sort_day(DAY, expected_status=4)
-    result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
-    with expect_bug():
-        assert result.returncode == 4
-
-
-@mark_known_bug(182)
-def test_night_that_a_restored_job_sorts_again_releases_the_next_nights_copy(cluster, storage):
-    cluster.state_url, backup_path = cluster.directory / "state", cluster.directory / "backup"
-    cluster.start(1)
-    nights, [coordinator] = Nights(cluster), cluster.coordinators
-    nights.deliver_file(DAY, "a.dat")
-    nights.sort_day(DAY, "--prepare")
-    coordinator.kill()
-    shutil.copytree(cluster.state_url, backup_path)
-    coordinator.start()
-    storage.write_file(f"scans/{DAY}/b.dat", nights.deliver_file(NEXT_DAY, "b.dat").tobytes())
-    nights.deliver_file(NEXT_DAY, "a.dat")
     for day in (DAY, NEXT_DAY):
         nights.sort_day(day)
-    coordinator.kill()
-    shutil.rmtree(cluster.state_url)
-    backup_path.rename(cluster.state_url)
-    coordinator.start()
-    nights.delete_output(DAY)
+    convert_input_list_to_release_1_2(nights, NEXT_DAY)
+    relocate_outputs(nights)
+    nights.copy_file(f"{DAY}/b.dat", f"{NEXT_DAY}/b.dat")
     storage.delete_file(f"scans/{DAY}/b.dat")
-    nights.sort_day(DAY, expected_status=(0, 4))
-    result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
+    nights.delete_output(DAY)
+    nights.sort_day(DAY)
     with expect_bug():
-        assert result.returncode == 0
+        nights.check_outputs()

@@ -1,6 +1,7 @@
 """Runs deploy/nightly.sh against a test's cluster."""
 
 import re
+import shutil
 import subprocess
 
 import xxhash
@@ -56,6 +57,14 @@ def convert_input_list_to_release_1_2(nights, day):
     content = re.sub(rb'"output":\s*"[^"]*",', b"", content, count=1)
     checksum = xxhash.xxh3_64_hexdigest(content).encode()
     nights.storage.write_file(path, content + checksum + b'"\n}\n')
+
+
+def relocate_outputs(nights):
+    """Switches to a copy of the storage, with a link to the same input, and keeps the original."""
+    old_root = nights.storage.root
+    nights.storage.root = old_root / "volume"
+    shutil.copytree(old_root / "sorted", nights.storage.root / "sorted")
+    (nights.storage.root / "scans").symlink_to(old_root / "scans")
 
 
 class Nights:
