@@ -54,7 +54,7 @@ A file cannot be recognized once all outputs that have sorted or recorded it are
 
 One entry of the input list for each file that stays, in every night. A night also reads the input list of each output that holds such a file. A merge keeps one of equal entries. A repeat that newly leaves a file to an output other than a night's publishes an empty late output. With `--exclude-sorted` and an undated input, the script looks for six more outputs.
 
-Only with an undated input or a list: each `submit` expands two globs and reads the manifest of every night that is kept. Each listing reads the manifests and input lists of those with a common input URL, and the head of a file whose name was used before. Commands of one series run one at a time. A failed night writes its ranges again if any such output was added meanwhile ([bug 168](bug-168-next-night-discards-ranges.md)). The request has one more field.
+Only with an undated input or a list: each `submit` expands two globs and reads the manifest of every night that is kept. Each listing reads the manifests and input lists of those with a common input URL, and the head of a file whose name was used before. Commands of one series run one at a time. A failed night writes its ranges again if any such output was added meanwhile ([bug 168](bug-168-next-night-discards-ranges.md)). The request has one more field. A repeat of a night with a file that 1.2 sorted twice now exits with status 4, and reports it as removed.
 
 ## Tests
 
