@@ -28,6 +28,7 @@ TIME_LIMIT = "I8: a job finished late"
         (24001803, RERUN_LIMIT, 118, "reruns_get_backups_in_a_general_slowdown"),
         (24017005, BUDGET, 118, "verdict_after_4700_ms_of_slowness"),
         (24017183, BUDGET, 118, "verdict_after_a_stall_of_4100_ms"),
+        (31005214, BUDGET, 118, "verdict_after_a_stall_of_4600_ms"),
         (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
         (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk")]])
 def test_seed_stays_within_its_limits(seed, violation):
