@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: MinIO does not list the objects below another object's name, so a job silently lacks `b.dat/a.dat` beside an object `b.dat`. Markers that are named unlike the data are refused, but not flags such as `*.done`, nor deleted objects with an extension or whose versions may not be listed. Never use an object's name as a prefix, or pass `--expect-records`.
+Known issue: MinIO does not list the objects below another object's name, so a job silently lacks `b.dat/a.dat` beside an object `b.dat`. Markers that are named unlike the data are refused, but not flags such as `*.done`, nor deleted objects with an extension, whose versions may not be listed, or behind a proxy that removes both `Server` and `x-amz-id-2`. Never use an object's name as a prefix, or pass `--expect-records`.
 
 Known from the journal (K8). The model tester "input" found the versioned case (find 16), on 2b3457f.
 
@@ -18,6 +18,8 @@ MinIO lists no key below the name of an object while any version or delete marke
 
 The advice now names all versions. On a versioned MinIO bucket, each searched prefix also gets a listing of versions, and a deleted object without an extension is refused if the data has one. Deleted names with an extension are not: uploads, lock files and withdrawn data would refuse ordinary input for good.
 
+The model tester "clients5" (find 8) showed that nginx turned that check off, since it replaces the `Server` header. MinIO is now also recognized by its `x-amz-id-2` of 64 hexadecimal digits. Checking every store was rejected: the others hide nothing, so each refusal there would be false.
+
 No request reveals the keys directly below a current object. We tried both listings, of objects and of versions, with nine combinations of prefix and start key and three delimiters, on plain and versioned buckets, and a HEAD of `b/`. Only a prefix that already names a hidden subdirectory showed a key. So `b.dat` with and without hidden objects gives the same listings, and the only safe rule would refuse every object on MinIO. The same holds for each remaining case. A flag `b.done`, or a deleted `b.dat`, is listed alike whether or not it hides keys, and without them it is ordinary input. If versions may not be listed, a deleted marker and its hidden keys give the listing of a bucket that never had them.
 
 ## Cost
@@ -26,4 +28,4 @@ One GetBucketVersioning for each bucket in each listing of S3 directories or glo
 
 ## Tests
 
-`tests/integration/test_input_deleted_markers.py`: the refusals got exit status 0 on 1.2. The script of the versioned case passes; that of current objects still fails, and is an expected failure in `tests/known_bugs/test_known_undetectable_input.py`.
+`tests/integration/test_input_deleted_markers.py`: the refusals got exit status 0 on 1.2. The test with a proxy got exit status 0 on 46b7c4b. The scripts of the versioned case and of the proxy pass; that of current objects still fails, and is an expected failure in `tests/known_bugs/test_known_undetectable_input.py`.

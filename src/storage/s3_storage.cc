@@ -97,6 +97,14 @@ Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const st
   return keys;
 }
 
+// A reverse proxy may replace the Server header. MinIO's host id is a SHA-256 in hexadecimal, and
+// that of Amazon S3 is base64.
+bool is_minio_reply(const HttpClientResponse& reply) {
+  const std::string host_id = reply.get_header("x-amz-id-2");
+  return reply.get_header("server").starts_with("MinIO") ||
+         (host_id.size() == 64 && host_id.find_first_not_of("0123456789abcdef") == host_id.npos);
+}
+
 }  // namespace
 
 S3Storage::S3Storage(std::unique_ptr<S3Client> client)
@@ -165,7 +173,7 @@ Result<bool> S3Storage::has_hiding_versions(const std::string& url) {
     return response.status();
   }
   // The policy may deny the request, and other stores may lack it.
-  return response.ok() && response->http.get_header("server").starts_with("MinIO") &&
+  return response.ok() && is_minio_reply(response->http) &&
          response->http.body.find("<Status>") != std::string::npos;
 }
 

@@ -1,10 +1,12 @@
 """On a versioned MinIO bucket, a deleted object that hides a prefix is refused."""
 
 import concurrent.futures
+import itertools
 
 import pytest
 
 from support.inputs import InputTree
+from support.s3_proxy import Reply, insert_s3_proxy
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 PAGE_KEY_COUNT = 1000
@@ -56,3 +58,26 @@ def test_other_deleted_objects_are_ignored(tree):
         tree.storage.delete_file(path)
     tree.sort(["input"], "output", ["input/a.dat"])
     tree.sort(["plain"], "plain-output", ["plain/scans-0"])
+
+
+@pytest.mark.parametrize("is_minio", [True, False])
+def test_store_is_recognized_behind_a_proxy_that_replaces_its_name(cluster, minio_server, is_minio):
+    def replace_headers(request):
+        reply = request.fetch_reply()
+        headers = {"server": "nginx", **({} if is_minio else {"x-amz-id-2": "Z" * 76})}
+        request.send_reply(Reply(reply.status, reply.body, {**reply.headers, **headers}))
+
+    storage = cluster.storage
+    storage.client.put_bucket_versioning(Bucket=storage.bucket,
+                                         VersioningConfiguration={"Status": "Enabled"})
+    rule = insert_s3_proxy(cluster, minio_server).add_rule(r"^GET \S*\?versioning",
+                                                           itertools.repeat(replace_headers))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat", "input/depot")
+    storage.delete_file("input/depot")
+    if is_minio:
+        tree.check_refusal(["input"], "input/depot: this deleted object")
+    else:
+        tree.sort(["input"], "output", ["input/a.dat"])
+    assert rule.match_count > 0
