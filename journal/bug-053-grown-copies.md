@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A copy under another name is sorted beside its original if it changed at both ends, if it grew at its start and the original has under 16 records or was sorted by release 1.2 or earlier, if the original has one record, or if it is nearly all filler. So is a cut, grown or recompressed copy of a range of an output in `--exclude-sorted`. Deliver only the new records, or keep the name so that a late check refuses the file.
+Known issue: A copy under another name is sorted beside its original if it changed at both ends, if it grew at its start and the original has under 16 records or was sorted by release 1.2 or earlier, if the original has one record, or if it starts with over 1,024 records of filler or is nearly all filler. So is a copy of a range of an output in `--exclude-sorted` whose size and first record changed. Deliver only the new records, or keep the name so that a late check refuses the file.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 
@@ -17,6 +17,8 @@ Range files were left out of the comparison. A head needs a majority of distinct
 ## Fix
 
 Range files are compared with the job's plain files. The model tester "proof" saw that `--exclude-sorted` still sorted such a copy. It now refuses a file that has the size of an excluded output's range and duplicates it.
+
+A cut, grown or recompressed copy has another size. The late check reads the head of each new file anyway, so it now also looks up the file's first key among the `first_key` of the excluded ranges, and compares the heads of those that match. Reading the head of every range was rejected, since each nightly command would read all ranges of its window.
 
 A digest also has the hashes of the records at indexes 16, 32 and so on up to 2,048. If a head is filler, two distinct ones of those identify the file. One would not do, since a header may end with a constant record. The input list has them only for such files, so sources of earlier releases lack them.
 
@@ -33,19 +35,19 @@ The model tester "warnings2" found two faults of the comparison of tails:
 
 - **One record.** No rule is right. `a.dat` with record `r` and `b.dat` with `r` and more are also an idle and a busy depot with one header record, which must be sorted.
 - **Under 16 records, grown at the start.** No rule is right. The two files are also an idle and a busy depot with one trailer.
-- **A source of an earlier release, grown at the start.** Its input list has no tail. Not tried: reading the tail of each source that still exists, in every late check.
-- **Records shared only in the middle.** Finding every overlap needs a digest that grows with the file. Not tried: the smallest record hashes of each file, which would find large overlaps at the cost of a format change and of whole reads in late checks.
-- **A changed copy of an excluded output's range.** A manifest has no heads, so every late check would have to read the start of every range. That was not tried.
+- **A source of an earlier release, grown at the start.** Its input list is the same whether or not the new file ends with it. Only the source itself could tell, if it still exists, and a late check promises not to read an unchanged source. That was not built.
+- **Records shared only in the middle.** The two files are also those of two depots that include one block of reference records, which must be sorted. Finding every overlap needs a digest that grows with the file. The smallest record hashes of each file would find large overlaps, but would refuse that valid input, and were not tried.
+- **A copy of an excluded output's range with another start and size.** A manifest has no tails, and nothing in the file's head names the range. Reading the end of every range in each late check was not tried.
 - **Filler** of over 1,024 records, or a file that ends before the second of those indexes after its filler. With at most one record after the filler, the case equals that of one record. For the others, hashing the first records that differ from the filler was not tried.
 
 ## Cost
 
 For the tail: 16 more record hashes for each block that a map reads, up to 67 bytes for each file in its result, and the optional `tail_checksum` (35 bytes) of the input list. Files that end with the same 16 distinct records are refused.
 
-Up to eight more record hashes for each file, and 34 bytes in its map's result. A late check reads up to 2,049 records of a file that has a source's filler head. It also reads the head of each excluded range that has a new file's size. The optional `body_hashes` of the input list.
+Up to eight more record hashes for each file, and 34 bytes in its map's result. A late check reads up to 2,049 records of a file that has a source's filler head. It also reads the head of each excluded range that has a new file's size or first key, and that file's head once more. With a key of few values, that can be most ranges. The optional `body_hashes` of the input list.
 
 ## Tests
 
-`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the case of one record. `tests/integration/test_prepended_copies.py` has growth at the start, for a job, a late job and both readers; before, each sorted or read the records twice. The script of the range copy passes. That of the grown copies fails only for one record.
+`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `test_changed_copies_of_a_range_are_refused` got exit status 0 on 46b7c4b. `tests/known_bugs/test_known_duplicates.py` has each remaining case. `tests/integration/test_prepended_copies.py` has growth at the start, for a job, a late job and both readers; before, each sorted or read the records twice. The script of the range copy passes. That of the grown copies fails only for one record.
 
 `test_late_copy_of_exactly_the_last_16_records_is_refused` had exit status 0 before. `test_removal_of_a_refused_late_copy_leaves_no_unfinished_output` is an expected failure of bug 135. Both of its scripts pass.

@@ -15,12 +15,15 @@ namespace {
 constexpr uint64_t kBufferBytes = kMiB;
 
 Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t record_size,
-                                      uint64_t max_bytes, const std::stop_token& stop_token) {
+                                      uint64_t max_bytes, const std::stop_token& stop_token,
+                                      const FirstRecordVisitor& visit_first_record) {
   proto::SourceFile source = proto::make_source_file(file);
   *source.mutable_digest() = {};
   source.set_size_bytes(0);
   std::vector<std::byte> buffer(std::min(max_bytes, kBufferBytes / record_size * record_size));
   RS_RETURN_IF_ERROR(visit_content(file, 0, max_bytes, buffer, [&](std::span<std::byte> bytes) {
+    if (visit_first_record && source.size_bytes() == 0 && bytes.size() >= record_size)
+      visit_first_record(file, bytes.first(record_size));
     sort::add_to_digest(*source.mutable_digest(),
                         bytes.first(bytes.size() / record_size * record_size), record_size,
                         source.size_bytes() / record_size);
@@ -32,10 +35,9 @@ Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t rec
 
 }  // namespace
 
-Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const proto::InputFile> files,
-                                                            uint32_t record_size,
-                                                            uint64_t max_bytes,
-                                                            const std::stop_token& stop_token) {
+Result<std::vector<Result<proto::SourceFile>>> digest_files(
+    std::span<const proto::InputFile> files, uint32_t record_size, uint64_t max_bytes,
+    const std::stop_token& stop_token, const FirstRecordVisitor& visit_first_record) {
   std::vector<Result<proto::SourceFile>> sources(files.size());
   // A long read fills the zstd window, which has 128 MiB after `zstd --long`, so those are serial.
   for (const bool is_serial : {false, true}) {
@@ -44,7 +46,8 @@ Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const prot
           const bool fills_window =
               max_bytes > kBufferBytes && files[index].compression() == proto::COMPRESSION_ZSTD;
           if (fills_window != is_serial) return Status();
-          sources[index] = digest_file(files[index], record_size, max_bytes, stop_token);
+          sources[index] =
+              digest_file(files[index], record_size, max_bytes, stop_token, visit_first_record);
           const Status& status = sources[index].status();
           return absl::IsUnavailable(status) || stop_token.stop_requested() ? status : Status();
         }));

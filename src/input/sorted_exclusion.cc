@@ -48,10 +48,11 @@ class SortedExclusion {
     excluded_outputs_ = std::move(excluded.outputs);
     release_free_memory();
     RS_RETURN_IF_ERROR(find_held_outputs());
+    RangeCopyFinder range_copies(excluded.listed_outputs, request_.record_size());
     RS_ASSIGN_OR_RETURN(
         const std::vector<FileMatch> matches,
         match_files(listed_files, excluded_outputs_, request_.record_size(), ReadDepth::kCopies,
-                    context, selection_.provenance.mutable_copies()));
+                    context, selection_.provenance.mutable_copies(), range_copies.get_visitor()));
     find_replaced_files(listed_files, matches, *context.job);
     files.reserve(matches.size());  // unmatched_files_ points into it.
     for (uint32_t index = 0; index < matches.size(); ++index) {
@@ -64,10 +65,7 @@ class SortedExclusion {
     RS_RETURN_IF_ERROR(check_missing_sources(excluded.named_output_count, context.stop_token));
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
     refuse_changed_copies(excluded.released_copy_urls);
-    if (!keeps_duplicates_) {
-      RS_RETURN_IF_ERROR(refuse_range_copies(excluded.listed_outputs, request_.record_size(),
-                                             selection_, context));
-    }
+    if (!keeps_duplicates_) RS_RETURN_IF_ERROR(range_copies.refuse_copies(selection_, context));
     selection_.provenance.set_has_new_copies(has_new_copies());
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);

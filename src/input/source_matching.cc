@@ -10,7 +10,6 @@
 #include "base/compressed_name.h"
 #include "base/file_version.h"
 #include "base/s3_url.h"
-#include "input/file_digest.h"
 #include "proto/input_file.h"
 #include "sort/byte_hash.h"
 #include "sort/extent_digester.h"
@@ -55,10 +54,12 @@ proto::InputFile make_input_file(const proto::SourceFile& source) {
 class FileMatcher {
  public:
   FileMatcher(const proto::PinnedInputs& files, std::span<const output::OutputSources> outputs,
-              uint32_t record_size, const ListingContext& context)
+              uint32_t record_size, const ListingContext& context,
+              FirstRecordVisitor visit_first_record)
       : files_(files),
         record_size_(record_size),
         stop_token_(context.stop_token),
+        visit_first_record_(std::move(visit_first_record)),
         mapped_files_(*context.job),
         matches_(files.get_count()),
         file_heads_(files.get_count()) {
@@ -291,7 +292,7 @@ class FileMatcher {
       }
     }
     RS_ASSIGN_OR_RETURN(auto digests, digest_files(std::exchange(unknown_files, {}), record_size_,
-                                                   max_bytes, stop_token_));
+                                                   max_bytes, stop_token_, visit_first_record_));
     auto digest = digests.begin();
     const size_t source_count = sources.size();
     for (size_t index = 0; index < indexes.size(); ++index) {
@@ -321,6 +322,7 @@ class FileMatcher {
   const proto::PinnedInputs& files_;
   const uint32_t record_size_;
   const std::stop_token stop_token_;
+  const FirstRecordVisitor visit_first_record_;
   const proto::PinnedInputs mapped_files_;
   absl::flat_hash_map<uint64_t, uint32_t> mapped_indexes_;  // By hash_identity.
   absl::flat_hash_map<uint64_t, uint64_t> copy_checksums_;  // By hash_identity.
@@ -341,8 +343,10 @@ class FileMatcher {
 Result<std::vector<FileMatch>> match_files(const proto::PinnedInputs& files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
-                                           const ListingContext& context, proto::CopyList* copies) {
-  return FileMatcher(files, outputs, record_size, context).match_files(depth, copies);
+                                           const ListingContext& context, proto::CopyList* copies,
+                                           const FirstRecordVisitor& visit_first_record) {
+  return FileMatcher(files, outputs, record_size, context, visit_first_record)
+      .match_files(depth, copies);
 }
 
 }  // namespace rangesort::input

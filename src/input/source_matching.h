@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/file_digest.h"
 #include "output/sources.h"
 #include "proto/pinned_inputs.h"
 #include "sort/duplicate_files.h"
@@ -34,11 +35,13 @@ enum class ReadDepth : uint8_t { kHeads, kCopies };
 
 // Returns one match for each of `files`, among the sources of `outputs`. Reads neither a range of
 // an output nor a file that still has a source's URL and version. Adds the other files that equal a
-// source to `copies`, unless that is null. Fails only for an outage or a stop request.
+// source to `copies`, unless that is null. Calls `visit_first_record` for each of `files` that it
+// reads. Fails only for an outage or a stop request.
 Result<std::vector<FileMatch>> match_files(const proto::PinnedInputs& files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
                                            const ListingContext& context,
-                                           proto::CopyList* copies = nullptr);
+                                           proto::CopyList* copies = nullptr,
+                                           const FirstRecordVisitor& visit_first_record = {});
 
 }  // namespace rangesort::input
