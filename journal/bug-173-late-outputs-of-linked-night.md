@@ -24,6 +24,16 @@ The model tester "repairs3" (find 1) showed that the coordinator then refused a 
 
 Its find 6, a regression against 1.2, stays open: the coordinator refuses the job if the link is on a mount that its own host has lost. Skipping that path was rejected, because a merge would then silently lack a late output beside the link. `test_link_may_be_on_a_mount_that_the_coordinator_has_lost` in `tests/known_bugs/test_known_late_files.py` is its expected failure.
 
+No rule is right for both of these:
+
+| | History A | History B |
+|---|---|---|
+| Events | Nothing is beside the link. | A late output is published beside the link while the job is queued, and then the mount is lost. |
+| Observable by the coordinator | The same request, and an absent mount | The same |
+| Right result | Proceed | Wait, or the late file is sorted twice |
+
+The client cannot tell either, since it searches only before the submission.
+
 ## Cost
 
 One listing for each further path of a linked output, in the client and in each listing of the input. One `realpath` and one `readlink` for each POSIX output, and one `readlink` for each input URL. The request and the state have the optional field `links`.
