@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The output can mix two versions of a file that is overwritten by `O_DIRECT`, through `mmap` on tmpfs or overlayfs, or on the server of a mount, if the writer stalls until the seal, or if the file's times are over a minute older than the job or preparation that read it. Write the new version as `NAME.part` and rename it, with a new modification time.
+Known issue: The output can mix two versions of a file that is overwritten by `O_DIRECT`, through `mmap` on tmpfs or overlayfs, or on the server of a mount, if the writer stalls until the seal, or if a mount other than sshfs hides the write from the file's times or answers the second read from its cache. Write the new version as `NAME.part` and rename it, with a new modification time.
 
 Known from the journal (K2), and reproduced by a model on 2b3457f.
 
@@ -28,11 +28,13 @@ The model tester "commit2" found three faults in that read:
 
 The second read also delayed the seal's listing by its retries of renamed files, while lost maps of these files kept failing (`test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files`, in about one run of four). The listing now starts at the first failed read.
 
+A mapping on tmpfs or overlayfs can be older than that minute, and a writer on an sshfs server can restore the modification time. A map therefore reports whether its split has a file on one of these three types (`MappedSplit.needs_second_read`), and such a split is always read again. Doing so for all versions with whole seconds was rejected: that would include file systems that have a real change time.
+
 The rest is open:
 
 - A write that stalls through both reads leaves a file with the same bytes and attributes as a finished one, which must be sorted. Only a local read lease could tell them apart, and it has the defects listed for [bug 23](bug-023-preallocated-upload.md).
 - A cache of the mount may answer the second read.
-- A writer that keeps a file's old times would need a second read of all input, which would defeat the preparation. This was not built.
+- Another mount that hides a write from the times has the attributes of one whose file is unchanged. Only a second read of all POSIX input would cover unknown types, which would defeat every preparation. This was not built.
 
 The model tester "review2" (find 8) showed that a file that changes after a failed second read costs one more reconciliation and up to three futile map attempts, since the early listing is then stale. The output is right.
 
@@ -40,10 +42,12 @@ The model tester "review2" (find 8) showed that a file that changes after a fail
 
 One more system call for each read of a POSIX file. Input that is not yet on disk, usually that of the last 30 s, is read only as fast as its disk writes.
 
-POSIX input of the last minute is read and hashed twice, between the maps and the rebalancing. That is all input of a job that directly follows `generate`. S3 is not affected. A job also reads the files again that were under a minute old at their preparation. The protocol has a new flag, and each logged split an optional field of 7 bytes.
+POSIX input of the last minute is read and hashed twice, between the maps and the rebalancing. That is all input of a job that directly follows `generate`. S3 is not affected. A job also reads the files again that were under a minute old at their preparation. All input on tmpfs, overlayfs or sshfs is read twice, whatever its age, also after a preparation. A map resolves the path of each POSIX file once more, and a logged split on those mounts has 2 more bytes.
+
+The protocol has a new flag, and each logged split an optional field of 7 bytes.
 
 ## Tests
 
-`test_rewrite_through_dirty_mapped_pages_gives_the_new_version` got mixed records on 1.2. The original `mmap` script can no longer set up its trigger, a rewrite that keeps the change time; without that condition it gets exactly the new version. The tmpfs and sshfs tests of `tests/faults/test_second_read.py` got mixed records before the second read. Both forms of the `O_DIRECT` script stall their write, and still fail. `tests/known_bugs/test_known_unfinished_writes.py` has expected failures for that, and for an old file on sshfs.
+`test_rewrite_through_dirty_mapped_pages_gives_the_new_version` got mixed records on 1.2. The original `mmap` script can no longer set up its trigger, a rewrite that keeps the change time; without that condition it gets exactly the new version. The tmpfs and sshfs tests of `tests/faults/test_second_read.py` got mixed records before the second read. Both forms of the `O_DIRECT` script stall their write, and still fail. `tests/known_bugs/test_known_unfinished_writes.py` has the expected failure for that. The case of an old file on sshfs, and `test_rewrite_through_an_old_mapping_gives_the_new_version` (marked `large`), got the old records on 46b7c4b.
 
 `test_files_between_two_changed_files_are_not_mapped_again` and `test_read_errors_of_one_host_are_no_change` found needless reruns before the later fixes. `FileThatWasRecentAtItsPreparationIsReadASecondTime` covers the preparation.

@@ -132,6 +132,7 @@ void apply_mapped_split(const MappedSplit& split, JobRecord& job) {
   stored.set_split_id(split.split_id());
   stored.set_version_hash(split.version_hash());
   stored.set_stage_start_unix_ms(split.stage_start_unix_ms());
+  stored.set_needs_second_read(split.needs_second_read());
   *stored.mutable_runs() = split.runs();
   stored.set_packed_contents(unpacked.SerializeAsString());
 }

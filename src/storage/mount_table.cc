@@ -143,6 +143,17 @@ std::string MountTable::find_mount_point(std::string_view path) const {
 
 Result<std::shared_ptr<const MountTable>> read_mount_table() { return get_cache().read_table(); }
 
+bool may_change_without_version(const std::string& path) {
+  // A read causes no writeback on the first two, so a mapping's stores set no time. sshfs shows no
+  // change time, and a writer on its server can restore the modification time.
+  constexpr std::array<std::string_view, 3> kTypes = {"tmpfs", "overlay", "fuse.sshfs"};
+  const Result<std::shared_ptr<const MountTable>> table = read_mount_table();
+  if (!table.ok()) return true;
+  const auto mount =
+      (*table)->mounts.find((*table)->find_mount_point(normalize_url(path).value_or(path)));
+  return mount != (*table)->mounts.end() && std::ranges::count(kTypes, mount->second.type) > 0;
+}
+
 void expire_mount_table() { get_cache().expire_table(); }
 
 }  // namespace rangesort::storage

@@ -32,6 +32,10 @@ struct MountTable {
 // system call. It is empty without /proc. Thread-safe.
 Result<std::shared_ptr<const MountTable>> read_mount_table();
 
+// Returns whether a write to the file at `path` can leave its version unchanged long after its last
+// change time. `path` may have symbolic links. Thread-safe.
+bool may_change_without_version(const std::string& path);
+
 // Makes the next read_mount_table notice a renamed directory above a mount, which the kernel does
 // not report. Thread-safe.
 void expire_mount_table();

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <optional>
 #include <utility>
 
 #include "base/fault_injection.h"
@@ -15,6 +16,7 @@
 #include "input/record_scanner.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
+#include "storage/mount_table.h"
 #include "storage/outage_detector.h"
 #include "worker/input_memory.h"
 #include "worker/run_sorter.h"
@@ -310,6 +312,14 @@ class SplitMapper {
       const auto finished = state_.finished_runs.find(run.name());
       if (finished != state_.finished_runs.end()) run.set_stored_bytes(finished->second);
     }
+    // After the read, the paths are in the kernel's cache.
+    if (!needs_second_read_) {
+      needs_second_read_ = std::ranges::any_of(state_.extents, [](const proto::Extent& extent) {
+        const proto::InputFile& file = extent.file();
+        return !is_s3_url(file.url()) && storage::may_change_without_version(file.url());
+      });
+    }
+    scanner_.get_split().set_needs_second_read(*needs_second_read_);
     return scanner_.get_split();
   }
 
@@ -327,6 +337,7 @@ class SplitMapper {
   RunSorter* sorter_ = nullptr;  // Of the run that is being read.
   Status first_file_error_;      // The first that has the cause of `file_failure_`.
   Failure file_failure_;
+  std::optional<bool> needs_second_read_;
   bool lacks_scratch_ = false;                 // The rest of the split is only checked.
   std::deque<BackgroundRun> background_runs_;  // In input order.
 };

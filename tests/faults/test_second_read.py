@@ -1,8 +1,10 @@
-"""Recently changed input is read twice, because some writers leave its version unchanged."""
+"""Some writers leave a version unchanged, so input is read twice if it is recent, or on a mount
+that hides writes."""
 
 import mmap
 import os
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -29,7 +31,36 @@ def test_rewrite_through_a_mapping_on_tmpfs_gives_the_new_version(cluster, path)
     check_output(rewrite_between_maps(cluster, path, store_through_mapping), is_cleaned_up=False)
 
 
-def test_rewrite_on_an_sshfs_server_gives_the_new_version(cluster, path):
+@pytest.mark.large  # Nothing can set a change time, so the file must age for over a minute.
+@pytest.mark.parametrize("file_system", ["tmpfs", "overlay"])
+def test_rewrite_through_an_old_mapping_gives_the_new_version(cluster, path, file_system):
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = namespace.prefix
+    options = []
+    for name in ("lowerdir", "upperdir", "workdir"):
+        (cluster.directory / name).mkdir()
+        options.append(f"{name}={cluster.directory / name}")
+    namespace.run_command("mount", "-t", file_system, file_system, path.parent, "-o",
+                          ",".join(options) if file_system == "overlay" else "size=10M")
+    job = Job(cluster.storage, make_records(1000, seed=3), ("input",))
+    cluster.start(1)
+    with open(namespace.resolve_path(path), "w+b") as file:
+        file.truncate(job.records.nbytes)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = make_records(1000).tobytes()
+            change_time = os.fstat(file.fileno()).st_ctime
+            wait_until(lambda: time.time() - change_time > 62, "the file is old")
+            cluster.run_client("submit", "--prepare", *job.get_options())
+            mapping[:] = job.records.tobytes()
+            if os.fstat(file.fileno()).st_ctime != change_time:
+                assert file_system == "overlay"
+                pytest.skip("vm.dirty_expire_centisecs has caused a writeback")
+    cluster.run_job(job)
+    check_output(job, is_cleaned_up=False)
+
+
+@pytest.mark.parametrize("age_seconds", [0, 3600])
+def test_rewrite_on_an_sshfs_server_gives_the_new_version(cluster, path, age_seconds):
     def rewrite_with_old_times(mapping, content):
         attributes = path.stat()
         # The client's version must not show the intermediate time.
@@ -39,7 +70,7 @@ def test_rewrite_on_an_sshfs_server_gives_the_new_version(cluster, path):
         temporary_path.rename(path)
 
     prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
-    job = rewrite_between_maps(cluster, path, rewrite_with_old_times, prefix)
+    job = rewrite_between_maps(cluster, path, rewrite_with_old_times, prefix, age_seconds)
     check_output(job, is_cleaned_up=False)
 
 

@@ -4,17 +4,13 @@ import os
 import signal
 import subprocess
 import sys
-import tempfile
-from pathlib import Path
 
 import pytest
 
 from support.checker import check_output
-from support.fuse_mounts import mount_storage
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
-from support.open_writers import rewrite_between_maps
 from support.process import wait_until
 from support.records import Job, make_records
 
@@ -38,11 +34,6 @@ def path(cluster):
     return cluster.storage.root / "input/a.dat"
 
 
-def move_to_tmpfs(cluster, path):
-    directory = cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-    path.symlink_to(Path(directory, path.name))
-
-
 @mark_known_bug(23)
 def test_upload_without_unwritten_extents_is_refused(cluster, path):
     cluster.start(1)
@@ -57,21 +48,17 @@ def test_upload_without_unwritten_extents_is_refused(cluster, path):
         assert result.returncode != 0
 
 
-@mark_known_bug(50)
-def test_rewrite_of_an_old_file_on_an_sshfs_server_gives_the_new_version(cluster, path):
-    def rewrite_with_old_times(mapping, content):
-        attributes = path.stat()
-        # The client's version must not show the intermediate time.
-        temporary_path = path.with_name(".a.dat")
-        temporary_path.write_bytes(content)
-        os.utime(temporary_path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
-        temporary_path.rename(path)
-
-    prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
-    job = rewrite_between_maps(cluster, path, rewrite_with_old_times, prefix, age_seconds=3600)
-    assert path.read_bytes() == job.records.tobytes()
+@mark_known_bug(23)
+def test_upload_that_lacks_only_the_rest_of_a_block_is_refused(cluster, path):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    content = make_records(1000).tobytes()
+    with open(path, "wb", buffering=0) as file:
+        os.posix_fallocate(file.fileno(), 0, len(content) + 1000)
+        file.write(content)
+        result = tree.submit(tree.create_job(["input"]), expected_status=None)
     with expect_bug():
-        check_output(job, is_cleaned_up=False)
+        assert result.returncode != 0
 
 
 @mark_known_bug(50)

@@ -58,21 +58,24 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_comparisons(
 }
 
 // Selects the files whose last change may have continued while the job or one of its
-// preparations read them. A range of an earlier output has a checksum instead.
+// preparations read them, and those on a mount that hides writes. A range of an earlier output has
+// a checksum instead.
 std::vector<VersionComparison::Comparison> VersionComparison::plan_second_read() const {
   const proto::JobRecord& job = job_.job;
-  const auto is_recent = [&](const proto::Split& split, uint32_t, const proto::InputFile& file) {
+  const auto may_have_changed = [&](const proto::Split& split, uint32_t,
+                                    const proto::InputFile& file) {
     int64_t start_unix_ms = job.submit_unix_ms() + job.stopped_ms();
     const auto mapped = job.mapped_splits().find(split.id());
     if (mapped != job.mapped_splits().end() && mapped->second.stage_start_unix_ms() > 0) {
       start_unix_ms = std::min(start_unix_ms, mapped->second.stage_start_unix_ms());
     }
     const int64_t seconds = get_change_unix_seconds(file.version());
-    return seconds > 0 && file.sorted_output_url().empty() &&
-           convert_to_instant(1000 * seconds) >=
-               convert_to_instant(start_unix_ms) - kPolicy.max_write_duration;
+    if (!file.sorted_output_url().empty()) return false;
+    return (mapped != job.mapped_splits().end() && mapped->second.needs_second_read()) ||
+           (seconds > 0 && convert_to_instant(1000 * seconds) >=
+                               convert_to_instant(start_unix_ms) - kPolicy.max_write_duration);
   };
-  return select_extents(proto::PinnedInputs(job), is_recent);
+  return select_extents(proto::PinnedInputs(job), may_have_changed);
 }
 
 std::vector<VersionComparison::Comparison> VersionComparison::select_extents(
