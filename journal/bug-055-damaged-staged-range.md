@@ -20,7 +20,7 @@ Once every range is accepted, workers read each one and its staged checksums (`R
 
 MinIO answers the GET of a corrupt object with `SlowDownRead` or a truncated body, as in an outage. After the 30 s of retries, that counts as damage only if a GET of the job's marker and a HEAD of the range succeed. A throttled GET (`SlowDown`, 429) never counts; it did at first, and discarded intact ranges (model tester "commit2").
 
-The model tester "clients5" (find 3) showed that any other refusal counted as damage too, and so did a gateway's 504 for large reads. A gateway's own reply is now an outage and never damage. A store's refusal of the request fails the job and keeps its ranges, like a denial. A gateway that drops large replies for 90 s still looks like MinIO with a corrupt object.
+The model tester "clients5" (find 3) showed that any other refusal counted as damage too, and so did a gateway's 504 for large reads. A gateway's own reply is now an outage and never damage. A store's refusal of the request fails the job and keeps its ranges, like a denial. The model tester "commit5" (find 2) showed that a gateway's reply to the preceding HEAD still failed the job. Any refusal of that request but a denial is now an outage too; `test_page_for_the_head_of_a_range_is_an_outage` failed before. A gateway that drops large replies for 90 s still looks like MinIO with a corrupt object.
 
 A read by the reducer itself was rejected: it would miss damage in the hours until the last range. Results are not logged, so a new leader and a resumed job read again. Only the successor of a decided commit does not, so that it needs no worker.
 

@@ -15,13 +15,24 @@
 namespace rangesort::worker {
 namespace {
 
+// The store has accepted this object, so a refused request for its attributes is an outage.
+Result<proto::InputFile> pin_accepted_file(const std::string& url) {
+  Result<proto::InputFile> file = storage::pin_file(url);
+  const Status& status = file.status();
+  if (is_s3_url(url) && (absl::IsInvalidArgument(status) || absl::IsUnimplemented(status) ||
+                         absl::IsResourceExhausted(status))) {
+    return storage::mark_gateway_reply(change_error_code(status, StatusCode::kUnavailable));
+  }
+  return file;
+}
+
 // Returns the scan of the file at its present version, which the commit compares afterwards.
 Result<proto::ScanTask> create_scan_task(const proto::VerifyTask& task) {
   const proto::RangeFile& expected = task.file();
   const bool is_compressed = task.compression() != proto::COMPRESSION_NONE;
   const uint64_t content_bytes = expected.record_count() * task.record_size();
   const uint64_t stored_bytes = is_compressed ? expected.stored_bytes() : content_bytes;
-  RS_ASSIGN_OR_RETURN(proto::InputFile file, storage::pin_file(expected.url()));
+  RS_ASSIGN_OR_RETURN(proto::InputFile file, pin_accepted_file(expected.url()));
   if (file.size_bytes() != stored_bytes) {
     return make_path_error(StatusCode::kDataLoss, file.url(),
                            "path={} has size_bytes={}, expected size_bytes={}", file.url(),

@@ -55,6 +55,14 @@ def test_page_of_a_gateway_discards_no_range(cluster, minio_server, status):
     assert rule.match_count == PAGE_COUNT
 
 
+def test_page_for_the_head_of_a_range_is_an_outage(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    gated, pattern = run_to_verification(cluster)
+    rule = proxy.add_rule(pattern.replace("GET", "(HEAD|GET)"), [make_page_action(302)] * 6)
+    gated.check_repeated_work(gated.run_to_success())
+    assert rule.match_count == 6
+
+
 def test_read_that_the_store_refuses_fails_the_job_and_keeps_its_range(cluster, minio_server):
     proxy = insert_s3_proxy(cluster, minio_server)
     gated, pattern = run_to_verification(cluster)
