@@ -106,4 +106,4 @@ In `tests/faults/test_saved_mounts.py`, `test_saved_mounts_apply_only_to_their_s
 
 `test_missing_mount_of_another_host_refuses_a_glob_only_if_it_was_used[unused]` and `test_unmount_during_a_log_write_leaves_nothing_beneath_the_state[create.write]` fail on 46b7c4b. The script of find 8 of "repairs3" passes.
 
-The other expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.
+The other expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A. `test_coordinator_with_a_new_address_waits_for_a_mount_point_with_stray_files` is that of a mount point with files. A file server's disk before the first range has none.

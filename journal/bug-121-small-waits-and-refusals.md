@@ -16,8 +16,12 @@ Only a map shows that a reordered file is a copy, and the cancelled job records 
 
 ## Fix
 
-Not attempted yet. Earlier changes corrected the copy's exit status (c4bdfa5), and repeat a stalled upload after 15 s.
+Earlier changes corrected the copy's exit status (c4bdfa5), and repeat a stalled upload after 15 s. Nothing else was built. None of these cases gives a wrong output. For those of the input, by reading:
+
+- **A reordered copy** has the size of its source and another head, like any new file of a depot that sends files of one size. Only a read of all of it tells them apart. On the coordinator, that would read whole nights. Keeping the maps' result needs a lasting record of the cancelled job.
+- **A first record shared with a source of release 1.1.** The input list is the same for a grown copy, which must be refused, and a distinct file with the same header record. A job could read the source if it still exists, but readers compare only the lists, and would refuse the two outputs together.
+- **256 undecided comparisons.** Accepting them would sort a copy twice, and more comparisons take quadratic time.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_reordered_copy_of_a_sorted_file_is_not_mapped_by_every_nightly_command`. It covers only the reordered copy.
+Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_reordered_copy_of_a_sorted_file_is_not_mapped_by_every_nightly_command`. `test_file_with_the_header_record_of_a_source_of_release_1_1_is_sorted` is in `test_known_duplicates.py`. The waits and the 256 comparisons have none.

@@ -7,7 +7,7 @@ import pytest
 import xxhash
 
 from support.checker import read_manifest
-from support.inputs import InputTree
+from support.inputs import InputTree, convert_input_list_to_release_1_1
 from support.known_bug import expect_bug, mark_known_bug
 
 
@@ -86,5 +86,19 @@ def test_copy_is_sorted_once_a_holder_without_other_files_is_sorted_again(cluste
                           options=["--exclude-sorted", tree.get_url("sorted/2")])
     result = tree.submit(job, expected_status=None)
     assert result.returncode == 0 or b"may already be sorted" in result.stdout
+    with expect_bug():
+        assert result.returncode == 0
+
+
+@mark_known_bug(121)
+def test_file_with_the_header_record_of_a_source_of_release_1_1_is_sorted(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat", "added")
+    convert_input_list_to_release_1_1(tree.sort(["in"], "night", ["in/a.dat"]))
+    tree.write_records("in/b.dat", np.vstack([tree.records["in/a.dat"][:1], tree.records["added"]]))
+    options = ["--exclude-sorted", tree.get_url("night")]
+    result = tree.submit(tree.create_job(["in"], "night-late-1", options=options), None)
+    assert result.returncode == 0 or b"may have changed" in result.stdout
     with expect_bug():
         assert result.returncode == 0
