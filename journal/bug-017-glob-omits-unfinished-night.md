@@ -50,3 +50,5 @@ The fault test `test_job_whose_publication_was_rejected_can_be_discarded` now ex
 `test_merge_says_how_to_remove_the_marker_of_an_unknown_job` and `test_exclusion_glob_refuses_an_unfinished_night_after_a_preparation` failed before those changes. So did `test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job`.
 
 The three original scripts stop in their set-up, because the third night now exits with status 4 for the missed second one. With that status accepted, all three pass on 6491d93.
+
+The model tester "operator5" (find 8) showed that a failed S3 job of 1.2 that had ranges got no marker, so it left no key once it expired. Each failed job now gets the marker when a coordinator starts, for one PUT. `test_glob_reports_an_expired_job_that_had_ranges_and_no_marker` found no key before. The original script passes.

@@ -13,11 +13,13 @@ namespace rangesort::scheduler {
 namespace {
 
 // Whether storage may not show yet that the output of a waiting job is unfinished. A job with a
-// plan has run, but up to release 1.2 that left no key on a store before the first range.
+// plan has run, but up to release 1.2 that left only its ranges on a store, which expire if it
+// fails.
 bool needs_staging(const proto::JobRecord& job) {
   if (job.state() == proto::RUNNING || job.released() || job.commit_decided()) return false;
-  return proto::is_published_in_place(job) ? job.accepted_files().empty()
-                                           : job.state() == proto::QUEUED && !job.has_plan();
+  return proto::is_published_in_place(job)
+             ? job.accepted_files().empty() || job.state() == proto::FAILED
+             : job.state() == proto::QUEUED && !job.has_plan();
 }
 
 }  // namespace
