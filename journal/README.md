@@ -142,7 +142,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
 | [43](bug-043-small-worker-cannot-decode.md) | A small worker makes a re-sent file "changed", and fails `verify` | fixed |
 | [44](bug-044-merged-read-hides-late-file.md) | A merged read hides the warning about a late file that no other output holds | fixed |
-| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | fixed |
+| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | partly fixed |
 | [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
 | [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
 | [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
@@ -169,7 +169,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [69](bug-069-state-readable-by-others.md) | Every local user can read sort keys in the state log | fixed |
 | [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | fixed |
 | [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | fixed |
-| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | fixed |
+| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | partly fixed |
 | [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | fixed |
 | [74](bug-074-forked-python-child-hangs.md) | A forked Python child never exits | fixed |
 | [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | fixed |
@@ -192,7 +192,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | fixed |
 | [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | partly fixed |
 | [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | partly fixed |
-| [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | open |
+| [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | partly fixed |
 | [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
 | [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | partly fixed |
 | [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | fixed |
@@ -252,7 +252,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [152](bug-152-python-prints-session-token.md) | Python prints a session token that ends in CR, and raises unlisted exceptions | fixed |
 | [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | fixed |
 | [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | fixed |
-| [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | open |
+| [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | fixed |
 | [156](bug-156-aws-config-misparsed.md) | The program misparses two forms of the AWS configuration | fixed |
 | [157](bug-157-script-host-without-mount.md) | A nightly command on a host without the outputs' mount excludes nothing | fixed |
 | [158](bug-158-emptied-file-is-not-listed.md) | A file that is emptied, or overwritten with a sorted file, after the seal is in no list | fixed |
@@ -275,27 +275,36 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
 | [176](bug-176-hung-mount-at-the-seal.md) | A hung mount at the seal gives no `blocked_reason`, and `cancel` hangs | fixed |
 | [177](bug-177-late-copy-warns.md) | An exact copy that arrives during the night's job is reported as missing for good | partly fixed |
-| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | fixed |
+| [178](bug-178-runs-of-dropped-cluster-workers.md) | After cluster --workers is lowered, the dropped workers' runs stay | partly fixed |
 | [179](bug-179-python-credential-errors.md) | Python reports invalid S3 settings as a missing output | fixed |
 | [180](bug-180-long-name-hides-unfinished-output.md) | A glob silently omits an unfinished output with a long name | fixed |
 | [181](bug-181-scratch-timeouts-stop-the-job.md) | Scratch reads that time out stop the job | partly fixed |
-| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | partly fixed |
+| [182](bug-182-restored-job-id-is-reused.md) | After a state restore, a night that is sorted again keeps its job id | fixed |
 | [183](bug-183-interrupted-call-is-permanent.md) | An interrupted system call counts as a permanent error | fixed |
 | [184](bug-184-undated-input-is-sorted-again.md) | A file of an undated input is sorted again every fourth night | partly fixed |
 | [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | fixed |
 | [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | fixed |
-| [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | partly fixed |
-| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | partly fixed |
+| [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | fixed |
+| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | fixed |
 | [189](bug-189-outage-marks-worker-as-failed.md) | A brief outage makes a healthy worker count as failed | fixed |
 | [190](bug-190-verification-waits-for-job.md) | A verification waits for a running job's whole phase | fixed |
 | [191](bug-191-gateway-reply-omits-late-file.md) | One gateway reply makes a late job omit an intact file | fixed |
 | [192](bug-192-path-error-changes-input.md) | An I/O error on one path changes a job's input | fixed |
 | [193](bug-193-credentials-written-in-steps.md) | Credentials that are written key by key fail a waiting job | fixed |
-| [194](bug-194-nightly-verification-ignores-timeout.md) | The nightly command ignores `--timeout` while it verifies | open |
-| [195](bug-195-next-night-ignores-removed-file.md) | The next night exits with 0 although a night lacks a removed prepared file | open |
+| [194](bug-194-nightly-verification-ignores-timeout.md) | The nightly command ignores `--timeout` while it verifies | fixed |
+| [195](bug-195-next-night-ignores-removed-file.md) | The next night exits with 0 although a night lacks a removed prepared file | fixed |
 | [196](bug-196-header-recipe-refuses-prepared-night.md) | The header recipe leaves a prepared night refused | fixed |
 | [197](bug-197-sort-leaks-staged-ranges.md) | An interrupted `sort` leaves its ranges if another job publishes first | fixed |
 | [198](bug-198-new-plans-delay-blocked-reason.md) | Each new plan restarts the wait for a blocked_reason | fixed |
-| [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | partly fixed |
-| [200](bug-200-stalls-without-blocked-reason.md) | A job with stalled and paused workers has no `blocked_reason` | open |
+| [199](bug-199-manifest-of-deleted-ranges-succeeds.md) | On S3, a manifest of deleted ranges counts as a job's success | fixed |
+| [200](bug-200-stalls-without-blocked-reason.md) | A job with stalled and paused workers has no `blocked_reason` | fixed |
 | [201](bug-201-state-format-not-raised.md) | Release 1.2 opens a state that it cannot interpret | fixed |
+| [202](bug-202-one-s3-client-for-each-output.md) | The Python reader creates one S3 client for each output | fixed |
+| [203](bug-203-glob-skips-unfinished-underscore-output.md) | A glob does not name an unfinished output `_x` | fixed |
+| [204](bug-204-generate-refuses-its-partial-output.md) | `generate` refuses its own partial output | fixed |
+| [205](bug-205-detach-ignores-confirmation.md) | `submit --detach` reports success for a commit of other input | fixed |
+| [206](bug-206-packages-follow-umask.md) | Packages that are built under a strict umask lock other users out | fixed |
+| [207](bug-207-failed-disk-ends-shortage-handling.md) | One worker's failed disk ends the handling of a scratch shortage | fixed |
+| [208](bug-208-read-only-first-scratch-disk.md) | A worker whose first scratch disk is read-only cannot start | fixed |
+| [209](bug-209-no-worker-is-listed-as-lost.md) | No worker is listed as lost if none returns after a restart | fixed |
+| [210](bug-210-verify-applies-exclude-to-named-files.md) | `verify --input` leaves out named files below a directory that the job's `--exclude` matches | open |

@@ -29,3 +29,5 @@ One new message in the protocol. If the session breaks during the deletion but i
 ## Tests
 
 `tests/faults/test_drain_confirmation.py`. On 2b3457f, the workers with a read-only or unmounted disk were `drained`. The crash needs a new fault point, so its test was seen to fail with only the old rule for the state restored. Both original scripts pass.
+
+The model tester "operator5" (find 5) showed that a coordinator which was back before the deletion ended passed for the one that had received the result. The worker now compares the epoch. `test_worker_that_deletes_its_runs_during_a_restart_of_the_coordinator_is_drained` failed for that order before, and the original script passes. For its find 9, the upgrade's steps now restart `cluster`, whose old supervisor does not know exit status 5; that script lacks the step.

@@ -109,7 +109,9 @@ void Leader::start_request(scheduler::SessionId session_id, const proto::ClientR
   if (is_log_blocked() && pending_requests_[request_id].fails_over) {
     fail_over_blocked_requests();
   } else if (request.has_confirm_leader()) {
-    send_reply(request_id, {});
+    proto::ClientReply reply;
+    reply.set_epoch(epoch_);
+    send_reply(request_id, std::move(reply));
   } else if (request.has_submit() || request.has_dry_run()) {
     PendingRequest& pending = pending_requests_[request_id];
     pending.job_request = request.has_submit() ? request.submit() : request.dry_run();

@@ -40,15 +40,17 @@ milliseconds get_connect_timeout(size_t address_count, size_t failure_count) {
   return milliseconds(address_count == 1 || round % 32 == 31 ? 5000 : 1000);
 }
 
-bool is_confirmed_leader(const net::Address& address, const net::ClusterSecret& secret) {
+// Returns 0 unless the coordinator at `address` confirms that it leads.
+uint64_t query_leader_epoch(const net::Address& address, const net::ClusterSecret& secret) {
   const auto connection =
       rpc::MessageConnection::connect(address, secret, net::PeerRole::kClient, kLeaderQueryTimeout);
   proto::ClientRequest request;
   request.set_confirm_leader(true);
   proto::ClientReply reply;
-  return connection.ok() && (*connection)->send_message(request).ok() &&
-         (*connection)->receive_message(reply, kLeaderQueryTimeout).ok() &&
-         reply.error_code() == 0 && !reply.may_be_stale();
+  const bool is_leader = connection.ok() && (*connection)->send_message(request).ok() &&
+                         (*connection)->receive_message(reply, kLeaderQueryTimeout).ok() &&
+                         reply.error_code() == 0 && !reply.may_be_stale();
+  return is_leader ? reply.epoch() : 0;
 }
 
 class CoordinatorLink {
@@ -138,7 +140,7 @@ class CoordinatorLink {
         drain_status_ = handler_.handle_message(std::move(message));
         send_drain_result(connection, silence_timeout);
         // The session may also have ended with its coordinator.
-        if (is_confirmed_leader(address, secret_)) return absl::OkStatus();
+        if (query_leader_epoch(address, secret_) == welcome.epoch()) return absl::OkStatus();
         drain_report_deadline_ = Clock::now() + kDrainReportTimeout;
         return make_error(StatusCode::kUnavailable, "the result of the drain is unconfirmed");
       }
@@ -165,7 +167,7 @@ class CoordinatorLink {
   bool has_successor(const net::Address& address) {
     if (Clock::now() < next_leader_query_time_) return false;
     const bool is_replaced = std::ranges::any_of(addresses_, [&](const net::Address& other) {
-      return &other != &address && is_confirmed_leader(other, secret_);
+      return &other != &address && query_leader_epoch(other, secret_) != 0;
     });
     next_leader_query_time_ = Clock::now() + kLeaderQueryInterval;
     return is_replaced;

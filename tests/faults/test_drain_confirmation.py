@@ -84,7 +84,9 @@ def test_worker_without_remaining_runs_is_listed_as_drained(cluster, is_scratch_
     assert worker.wait_for_exit() == 0
 
 
-def test_worker_that_deletes_its_runs_during_a_restart_of_the_coordinator_is_drained(cluster):
+@pytest.mark.parametrize("returns_before_deletion", [False, True])
+def test_worker_that_deletes_its_runs_during_a_restart_of_the_coordinator_is_drained(
+        cluster, returns_before_deletion):
     coordinator = cluster.start_coordinator()
     gate = cluster.create_gate()
     [worker] = cluster.start(1, faults=gate.make_rule("scratch.drain"))
@@ -92,8 +94,27 @@ def test_worker_that_deletes_its_runs_during_a_restart_of_the_coordinator_is_dra
     drain_worker(cluster, worker)
     wait_until(lambda: worker.count_faults("scratch.drain"), "the deletion starts")
     coordinator.kill()
+    if returns_before_deletion:
+        coordinator.start()
+        cluster.list_workers()
     gate.open()
     wait_until(lambda: not worker.list_run_files(), "the runs are deleted")
-    coordinator.start()
+    if not returns_before_deletion:
+        coordinator.start()
     assert worker.wait_for_exit() == 0
     assert [status["state"] for status in cluster.list_workers()] == ["drained"]
+
+
+def test_workers_are_lost_if_none_returns_after_a_restart_of_the_coordinator(cluster):
+    coordinator = cluster.start_coordinator()
+    workers = cluster.start(2)
+    prepare_job(cluster)
+    coordinator.kill()
+    for worker in workers:
+        worker.kill()
+    coordinator.start()
+    wait_until(lambda: [status["state"] for status in cluster.list_workers()] == ["lost"] * 2,
+               "both workers are lost")
+    workers[0].start()
+    wait_until(lambda: {status["state"] for status in cluster.list_workers()} == {"alive", "lost"},
+               "the restarted worker is alive")

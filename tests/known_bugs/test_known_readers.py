@@ -6,7 +6,7 @@ from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.outputs import get_output_url, publish_records
 from support.reader_warnings import list_warnings
-from support.records import make_records
+from support.records import create_job, make_records
 
 
 @mark_known_bug(143)
@@ -37,3 +37,15 @@ def test_night_that_was_replaced_by_its_merge_does_not_lack_its_late_output(clus
     warnings = list_warnings(cluster, tree.get_url("night"))
     with expect_bug():
         assert warnings == []
+
+
+@mark_known_bug(210)
+def test_verify_accepts_the_files_of_a_directory_below_an_excluded_name(cluster, storage):
+    job = create_job(storage, make_records(1000), "--exclude", "tmp", directory="tmp/in")
+    cluster.start(1)
+    cluster.run_job(job)
+    output_url = storage.get_url(job.output)
+    cluster.run_command("verify", output_url, "--input", storage.get_url("tmp/in"))
+    input_urls = [storage.get_url(path) for path in storage.list_files("tmp/in")]
+    with expect_bug():
+        cluster.run_command("verify", output_url, "--input", *input_urls)

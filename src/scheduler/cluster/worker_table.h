@@ -87,6 +87,12 @@ class WorkerTable {
            context_.get_now() < min_await_time_;
   }
   bool is_awaited(const std::string& worker_id) const { return awaited_ids_.contains(worker_id); }
+  // Returns the expired deadline of an awaited worker. Its loss is logged only once another worker
+  // has connected.
+  std::optional<Instant> get_overdue_time(const std::string& worker_id) const {
+    if (!is_awaited(worker_id) || context_.get_now() < await_deadline_) return std::nullopt;
+    return await_deadline_;
+  }
   // Call after a pause of the coordinator, during which no worker could arrive.
   void handle_pause(Duration duration);
   Duration get_total_pause_duration() const { return total_pause_duration_; }

@@ -249,11 +249,12 @@ proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& wo
 void add_earlier_lost_workers(const Context& context, WorkerTable& workers,
                               std::vector<proto::WorkerStatus>& statuses) {
   for (const auto& [worker_id, worker] : context.get_state().known_workers()) {
-    const Duration age = context.get_now() - convert_to_instant(worker.loss_unix_ms());
-    if (worker.loss_unix_ms() == 0 || age > proto::kLostWorkerRetention ||
-        workers.find_by_id(worker_id) != nullptr) {
-      continue;
-    }
+    const std::optional<Instant> loss_time = worker.loss_unix_ms() != 0
+                                                 ? convert_to_instant(worker.loss_unix_ms())
+                                                 : workers.get_overdue_time(worker_id);
+    if (!loss_time || workers.find_by_id(worker_id) != nullptr) continue;
+    const Duration age = context.get_now() - *loss_time;
+    if (age > proto::kLostWorkerRetention) continue;
     proto::WorkerStatus& status = statuses.emplace_back();
     status.set_worker_id(worker_id);
     status.set_address(worker.address());
