@@ -48,6 +48,10 @@ a replaced exclusion (bug 15). The model testers "commit3" and "commit4" broke t
 - A state from before the decision has none to withdraw, so a failure left the upload (commit4, find 8).
   A job that finds the input list of an unlogged publication now stops its publishers first.
 
+On a POSIX mount that creates files as read-only, a leader's second check could not open its permit
+for writing, so every repeat failed (model tester "commit5", find 1). It is now opened for reading.
+`test_leader_uses_its_read_only_permit_again` failed with `EACCES` before.
+
 A marker of each withdrawal was rejected: it would have to outlive the cleanup. So was a stop at every
 takeover, which costs each job's start three listings and discards a publication that is about to succeed.
 

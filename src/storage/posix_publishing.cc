@@ -328,7 +328,8 @@ Status PosixStorage::publish(const PublishRequest& request) {
 Result<std::optional<FileInfo>> PosixStorage::create_permit(const std::string& staging_url,
                                                             const std::string& publisher_id) {
   const std::string path = join_url(staging_url, std::string(kPermitPrefix) + publisher_id);
-  RS_RETURN_IF_ERROR(open_file(path, O_WRONLY | O_CREAT).status());
+  // It may exist already, on a mount that creates files as read-only.
+  RS_RETURN_IF_ERROR(open_file(path, O_RDONLY | O_CREAT).status());
   return FileInfo{.url = path};
 }
 

@@ -1,5 +1,6 @@
 """A job that fails or is cancelled after a takeover in its commit is not published."""
 
+import os
 import threading
 
 import pytest
@@ -109,6 +110,27 @@ def test_publisher_that_has_lost_its_permit_takes_another(cluster, storage):
     storage.delete_file(path)
     leader.resume()
     cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+@pytest.mark.parametrize("storage", ["posix"], indirect=True)
+def test_leader_uses_its_read_only_permit_again(cluster, storage):
+    """Some mounts create every file as read-only."""
+    gate = cluster.create_gate()
+    # Root could write the file despite its mode.
+    prefix = ("setpriv", "--bounding-set=-dac_override") if os.geteuid() == 0 else ()
+    leader = cluster.start_coordinator(
+        faults=f"{gate.make_rule('publish.start')},publish.manifest=enospc@1", prefix=prefix)
+    cluster.start(1)
+    job = create_job(storage, make_records(1000))
+    job_id = cluster.submit_job(job)
+    leader.wait_for_fault("publish.start", "block")
+    [path] = storage.root.glob(".output.*/.permit-*")
+    path.chmod(0o444)
+    gate.open()
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_unwritable"
+    assert path.exists()
+    cluster.run_job(job)
     check_output(job)
 
 
