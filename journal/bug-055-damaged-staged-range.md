@@ -34,7 +34,7 @@ An undecided commit now needs a worker. On MinIO, a corrupt range is revoked aft
 
 Four simulator scenarios exceeded their time limits by this read. Leaving the read out of all limits let the whole job take twice as long (model tester "commit2"). The old limits on the whole job apply again, raised by the read only for those four. The read and the rest of the job each have their own limit too; in those four, the read may take 5% more than its bytes need. The read also uses up the margin of two other total limits, which were not raised: of seeds 1 to 41, seven of `input-resent-twice` and two of `replaced-leader` exceed them, by at most 1.1 s.
 
-That tester found two more costs. A job whose last worker was drained during its last range waited for another, unlike in 1.2. A draining worker now takes these reads as a last resort, and stays for them if no other worker is usable; its drain then takes that much longer. The first case of `test_job_succeeds_if_a_worker_is_drained_in_the_last_range` found the job blocked.
+That tester found two more costs. A job whose last worker was drained during its last range waited for another, unlike in 1.2. A draining worker now takes these reads as a last resort, and stays for them if no other worker is usable; its drain then takes that much longer. The first case of `test_job_succeeds_if_a_worker_is_drained_in_the_last_range` found the job blocked. The status still said `all are draining` during such a read (model tester "commit5", find 4), and now asks whether a worker accepts that task; `test_job_is_not_blocked_while_a_draining_worker_reads_it_back` failed before.
 
 The other remains: a disk that is absent from its file server during three reads makes an intact range count as damaged (`test_range_that_returns_before_the_check_is_not_rewritten`, an expected failure). Trusting the coordinator's listing instead was not built: a file that only the workers cannot see would then need a limit of its own, in place of the revocations that end in `output_lost`.
 

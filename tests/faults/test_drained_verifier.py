@@ -25,3 +25,16 @@ def test_job_succeeds_if_a_worker_is_drained_in_the_last_range(cluster, has_othe
     assert worker.wait_for_exit() == 0
     assert worker.count_faults("verify.start", "sleep") == (0 if has_other_worker else 1)
     check_output(job, is_cleaned_up=False)
+
+
+def test_job_is_not_blocked_while_a_draining_worker_reads_it_back(cluster):
+    job = create_job(cluster.storage, make_records(1000), "--ranges", 1)
+    gated = GatedJob(cluster, "verify.start", 1, job)
+    [worker] = gated.add_workers(1)
+    gated.submit()
+    worker.wait_for_fault("verify.start", "block")
+    cluster.run_client("drain", cluster.run_client("workers")["workers"][0]["worker_id"])
+    status = gated.wait_for_status(lambda status: status["phase"] == "commit")
+    assert "no worker" not in (status["blocked_reason"] or "")
+    gated.gate.open()
+    gated.wait_for_status(lambda status: status["state"] == "succeeded")

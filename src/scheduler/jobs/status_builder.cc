@@ -12,17 +12,18 @@ namespace rangesort::scheduler {
 namespace {
 
 // Returns why no worker can take a task of the job, or an empty string.
-std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& plan) {
+std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& plan,
+                                     bool is_verifying) {
+  const SlotAllocator slots(cluster, is_verifying ? proto::VERIFY_TASK : proto::BATCH_TASK, {});
   size_t suspect_count = 0;
   size_t draining_count = 0;
   size_t small_count = 0;
   const Worker* blocked_worker = nullptr;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!worker.is_connected()) continue;
-    if (worker.draining) {
+    if (!slots.accepts_tasks(worker)) {
       ++draining_count;
-    } else if (SlotAllocator(cluster, proto::BATCH_TASK, {})
-                   .is_blocked(worker, kPolicy.progress_timeout)) {
+    } else if (slots.is_blocked(worker, kPolicy.progress_timeout)) {
       blocked_worker = &worker;
     } else if (!has_memory_for_plan(worker, plan)) {
       ++small_count;
@@ -196,7 +197,11 @@ std::string describe_blocked_job(const ExecutionContext& job,
   // The tasks of a commit fit every worker.
   const proto::Plan& plan =
       job.job.phase() == proto::COMMIT ? proto::Plan::default_instance() : job.job.plan();
-  if (std::string reason = describe_missing_workers(cluster, plan); !reason.empty()) return reason;
+  const bool is_verifying =
+      std::ranges::count(task_sets, proto::VERIFY_TASK, &TaskSet::get_kind) > 0;
+  if (std::string reason = describe_missing_workers(cluster, plan, is_verifying); !reason.empty()) {
+    return reason;
+  }
   for (const TaskSet* tasks : task_sets) {
     if (!tasks->get_outage_message().empty()) {
       return "storage is unavailable: " + tasks->get_outage_message();
