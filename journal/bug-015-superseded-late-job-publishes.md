@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command.
+Known issue: On S3, a late job whose commit release 1.2 or earlier decided is published with a warning even if its night has been deleted; delete that output too, and repeat the nightly command. While an unreadable excluded manifest keeps a job at `commit_unknown`, each repeat, including the nightly command's own, reads the whole output back before it fails; repair or delete that excluded output.
 
 Found by the model tester "leads" (find 2), on 2b3457f.
 
@@ -96,6 +96,11 @@ On S3, a decision of release 1.2 or earlier is published with a warning. Its PUT
 cannot be aborted, so the only other choices are a failure that the PUT can undo (tried; commit3, find 7) and
 a job that can never be cancelled. The expected failure is
 `test_decision_of_release_1_2_is_not_published_without_its_night`.
+
+Each repeat of a job whose excluded manifest is still unreadable reads all ranges back before the check
+fails again (model tester "commit5", find 3). The result is correct, and the earlier publication with a
+warning was worse. Skipping that read would miss damage since the decision, and a check before it was
+not built. The expected failure is `test_repeat_reads_no_range_while_an_excluded_manifest_is_unreadable`.
 
 ## Cost
 

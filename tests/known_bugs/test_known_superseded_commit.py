@@ -1,4 +1,5 @@
-"""The open part of bug 15: a decision of release 1.2 cannot be withdrawn on S3."""
+"""The open parts of bug 15: a decision of release 1.2 cannot be withdrawn on S3, and a repeat
+reads the ranges back before it checks the excluded outputs."""
 
 import pytest
 import xxhash
@@ -38,3 +39,19 @@ def test_decision_of_release_1_2_is_not_published_without_its_night(cluster, sto
     cluster.wait_for_job(job_id, expected_status=None)
     with expect_bug():
         assert not is_published(late)
+
+
+@mark_known_bug(15)
+@pytest.mark.parametrize("storage", ["posix"], indirect=True)
+def test_repeat_reads_no_range_while_an_excluded_manifest_is_unreadable(cluster, storage):
+    late = create_late_job(cluster)
+    leader, job_id = pause_leader_in_publication(cluster, late, "publish.start")
+    leader.kill()
+    storage.write_file("night/_manifest.json", b"{")
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id, expected_status=3)
+    [worker] = cluster.start(1, faults="verify.start=sleep:0")
+    status = cluster.run_client("wait", "--resume-commit", job_id, expected_status=3)
+    assert status["error"]["code"] == "commit_unknown"
+    with expect_bug():
+        assert worker.count_faults("verify.start", "sleep") == 0
