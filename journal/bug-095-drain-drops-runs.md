@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: `drain` still deletes the runs of a prepared, suspended or failed job if no other worker can recompute them at that time, as when it is the last worker, scratch is full or the input is unreadable. Those maps rerun when the job continues. Start the replacement before the drain.
+Known issue: `drain` still deletes the runs of a prepared, suspended or failed job if no other worker can recompute them at that time, as when it is the last worker, the only other one restarts or lacks its scratch mount, scratch is full or the input is unreadable. Those maps rerun when the job continues. Start the replacement before the drain, and keep it running. A hung map or an absent input mount first delays the drain by up to 5 minutes for each such job, with no `problem`; `cancel` ends that wait.
 
 Found by the model tester "history" (find H4), on 2b3457f.
 
@@ -19,6 +19,10 @@ The worker deleted its eight runs and exited while another was idle. The night's
 A draining worker stays while any unreleased job may have runs on it (`needs_relocation`). A suspended job moves them when it runs again. For a prepared or failed job, `RunRelocation` (`src/scheduler/jobs/run_relocation.h`) asks for inventories and repeats the maps once no job is running. It is no execution: it logs one event, and leaves the job's state, counters and expiry alone. If that job continues, it inherits the running maps. Any other job, or a takeover, aborts them, and they start again later.
 
 The drain gives up a map that fails on all workers, and all maps if no other worker has the memory for them or none progresses for 5 minutes. Waiting instead was rejected: a job that has failed for its input or for scratch would keep a host, and the records on it, for 48 hours, and the documented removal of all hosts would not end.
+
+The model tester "scratch5" found that deleted input cost a drain minutes, since each map had its own retries and backoff (find 2, a regression). Once one map is given up for unreadable input, later ones get no retry for that cause. `test_drain_does_not_retry_every_map_of_deleted_input` counted too many attempts before.
+
+A restart of the only other worker still ends the relocation at once, and a short absence of its scratch mount gives up some maps (find 3). A grace period was not built, for lack of time to test it. The expected failure is `test_drain_waits_for_a_restart_of_the_only_other_worker`.
 
 Queueing a prepared job at the drain was rejected too. It could fail and alert without any command, and its retention would start again.
 

@@ -128,3 +128,21 @@ def test_drain_gives_up_the_runs_that_no_worker_can_recompute(cluster):
     new_worker.start(faults="")
     cluster.run_job(job)
     check_output(job)
+
+
+def test_drain_does_not_retry_every_map_of_deleted_input(cluster):
+    [old_worker] = cluster.start(1, memory="16MiB")
+    job_id = prepare_job(cluster, create_random_job(cluster, 600_000))["job_id"]
+    map_count = len(old_worker.list_run_files())
+    assert map_count >= 10
+    cluster.storage.delete_directory("input")
+    [new_worker] = cluster.start(1, faults="map.start=sleep:0")
+    drain_worker(cluster, old_worker)
+    max_attempt_count = map_count + 6
+    wait_until(lambda: not old_worker.is_running()
+               or new_worker.count_faults("map.start") > max_attempt_count,
+               "the drain ends or repeats maps")
+    assert new_worker.count_faults("map.start") <= max_attempt_count
+    assert old_worker.wait_for_exit() == 0
+    [event] = cluster.list_events(job_id, "runs_relocated")
+    assert f"failed_count={map_count}" in event["message"] and "ENOENT" in event["message"]

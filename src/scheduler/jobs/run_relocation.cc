@@ -105,7 +105,14 @@ void RunRelocation::handle_attempt_end(const Attempt& attempt, const proto::Task
   if (result == nullptr) return tasks_->handle_loss(attempt);
   if (result->has_failure()) {
     last_error_ = result->failure().message();
-    if (!tasks_->handle_failure(attempt, result->failure())) return;
+    // Retries of each map would delay the drain by minutes if the input was deleted.
+    const bool is_unreadable = result->failure().cause() == proto::TaskFailure::INPUT_UNREADABLE;
+    if (is_unreadable && has_unreadable_input_) {
+      tasks_->handle_loss(attempt);
+    } else if (!tasks_->handle_failure(attempt, result->failure())) {
+      return;
+    }
+    has_unreadable_input_ |= is_unreadable;
   } else {
     tasks_->handle_success(attempt);
     ++success_count_;

@@ -58,6 +58,7 @@ class RunRelocation {
   std::vector<proto::MapTask> maps_;
   std::optional<TaskSet> tasks_;  // Once the inventories have arrived.
   size_t success_count_ = 0;
+  bool has_unreadable_input_ = false;  // A map was given up for INPUT_UNREADABLE.
   std::string last_error_;
 };
 
