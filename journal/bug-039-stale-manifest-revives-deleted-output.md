@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: On S3, a manifest request that is still on its way can publish a failed or cancelled job if the log cannot show it or it cannot be aborted: the state was restored from before the commit and the unfinished output is deleted or the store refuses the abort, or release 1.2 or earlier sent it and the job failed with `output_exists`. Wait until the store has answered or dropped all requests of stopped coordinators before a restore or an upgrade, and delete an output that appears afterwards.
+Known issue: On S3, a manifest request that is still on its way can publish a failed or cancelled job if the log cannot show it or it cannot be aborted: the state was restored from before the commit and the unfinished output is deleted or the store refuses the abort, or release 1.2 or earlier sent it and the job failed with `output_exists`. A paused leader of such a release can do the latter on POSIX too. Before a restore or an upgrade, end any paused coordinator and wait until the store has answered or dropped all requests of stopped ones, and delete an output that appears afterwards.
 
 Found by the model tester "leads" (find 5), on 2b3457f.
 
@@ -79,6 +79,10 @@ have no publisher left, and a stale DELETE could remove a later job's manifest, 
   `test_cancellation_after_a_restore_aborts_an_upload_without_marker`.
 - A PUT of release 1.2 or earlier cannot be aborted, so no fix exists but to refuse `cancel` for ever. The
   same holds for an upload that the store does not list.
+- A paused leader of release 1.2 checks no permit, on either storage (model tester "commit5", find 6). It
+  publishes a job that failed with `output_exists` once the other output is deleted. The documented upgrade
+  restarts every coordinator, which ends it. The expected failure is
+  `test_paused_leader_of_release_1_2_publishes_no_failed_job`.
 
 ## Cost
 

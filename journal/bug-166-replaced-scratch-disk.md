@@ -1,6 +1,8 @@
 # Bug 166: a running worker never uses a replaced scratch disk
 
-State: fixed
+State: partly fixed
+
+Known issue: If a worker starts before its scratch is mounted and that disk holds runs, it stores new runs in a second subdirectory, and its next restart adopts only one of the two, so the maps of the other rerun; restart the worker as soon as the disk is mounted.
 
 Found by the model tester "core" (find 9), on 2b3457f.
 
@@ -17,6 +19,8 @@ Each later job failed with `scratch_failed` and `ENOENT`.
 Before each file, the worker checks that the path still leads to its locked subdirectory, and otherwise locks a new one. While the mount is absent it does not: runs beneath the mount point would fill another disk, and be hidden by the next mount.
 
 The model tester "core5" found that a worker whose disk was mounted after its start locked a subdirectory with runs that it did not know, which then stayed (find 3, on 46b7c4b). A running worker now takes no subdirectory with runs but its own. The others stay unlocked, and are deleted with their job. Their maps rerun, unless the worker restarts first.
+
+That has a cost which 1.2 lacked (model tester "scratch5", find 1): while the old runs remain, a restart adopts only one of the two subdirectories, and the other's maps rerun. The rule stays, since the earlier fault kept records on the disk after their job, and took space from later jobs. Adopting runs in a running worker was not built. The expected failure is `test_restart_keeps_the_runs_that_were_stored_after_a_late_mount`.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If all scratch times out for over 8 s just as a job continues or a coordinator takes over, its maps are started again although their runs are intact. The output is correct, and the runs are adopted when the disks answer. A disconnected FUSE scratch, or one that is unmounted for good, delays a job by 30 s, or by 5 minutes if most workers have one; stop those workers.
+Known issue: If all scratch times out or is unmounted for over 7 s just as a job continues or a coordinator takes over, its maps are started again although their runs are intact. The output is correct, and the runs are adopted when the disks answer. A disconnected FUSE scratch, or one that is unmounted for good, delays a job by 30 s, or by 5 minutes if most workers have one; stop those workers.
 
 Found by the model tester "core2" (find 12), before the release and on 2b3457f.
 
@@ -32,6 +32,8 @@ The model tester "memory3" (find 1) measured the price of waiting for `ENOTCONN`
 ## Cost
 
 Two new fields in the protocol. Reducers and rebalancing wait 30 s for one such disk, where 1.2 lost an open run at once. Scratch that is stale for good on all workers fails a job after 5 minutes in the maps, or 10 later, instead of at once. A run that counts as lost stays on its disk until it is replaced or its job ends.
+
+The limit of the inventory also applies to an absent mount (model tester "scratch5", find 4). Its expected failure is `test_absent_mount_during_an_inventory_starts_no_map`.
 
 ## Tests
 

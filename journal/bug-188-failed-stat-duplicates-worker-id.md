@@ -1,6 +1,8 @@
 # Bug 188: one failed stat of a shared scratch gives two workers one id
 
-State: fixed
+State: partly fixed
+
+Known issue: After a remount of a scratch directory that workers with different host names or network namespaces share, as in containers, a starting or draining worker can take or delete the runs of a running one, and their maps rerun; give each such worker its own directory.
 
 Found by the model tester "core3" (find 4), on 6491d93. Release 1.2 has it too.
 
@@ -19,6 +21,8 @@ A worker leaves its subdirectory only if the path is absent or names another ino
 The model tester "disks3" found that after a remount, which drops all locks, a worker took any free subdirectory but kept its id (find 5, on 85eeaca). It now first locks its own path.
 
 Until its next run, a worker that restarted could still take that subdirectory, and a drain deleted its files as abandoned. A worker therefore also binds an abstract Unix socket that is named after the id of each of its subdirectories (`reserve_worker_id`). That belongs to no file system, and ends with the process. No worker takes or cleans a subdirectory whose name is bound. Ids include the host name, so only one host can have an id; workers in different network namespaces rely on the file lock alone.
+
+So do workers with different host names, since the socket's name hashes the caller's (model tester "scratch5", find 5; also in 1.2). No fix was attempted, for lack of time; a name without the host would still not cover containers. The expected failure is `test_drain_keeps_the_runs_of_another_host_name_after_a_remount`.
 
 Locking again in each probe was rejected: it leaves a window, and a hung disk would block the probe and the choice of another disk.
 
