@@ -55,11 +55,11 @@ def test_paused_leader_does_not_publish_after_a_failed_cleanup(cluster, storage)
     leader, job_id = pause_leader_in_publication(cluster, late, "publish.rename")
     storage.delete_directory("night")
     successor = start_successor(cluster, faults="cleanup.delete=eio")
-    cluster.wait_for_job(job_id, expected_status=None)
-    is_cancelled = cancel_job(cluster, job_id)
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "input_changed"
+    assert cancel_job(cluster, job_id)
     successor.wait_for_fault("cleanup.delete")
     resume_and_terminate(leader)
-    assert not (is_cancelled and is_published(late))
+    assert not is_published(late)
 
 
 @pytest.mark.all_storages
@@ -226,11 +226,11 @@ def test_plain_text_reply_of_a_gateway_confirms_no_abort(cluster, storage, proxy
     rule = proxy.add_rule(r"^DELETE \S*/_manifest\.json\?uploadId=",
                           [lambda abort_request: abort_request.send_reply(reply)])
     cluster.start_coordinator()
-    cluster.wait_for_job(job_id, expected_status=None)
-    is_cancelled = cancel_job(cluster, job_id)
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "input_changed"
+    assert cancel_job(cluster, job_id)
     assert rule.match_count == 1
     request.fetch_reply()
-    assert not (is_cancelled and is_published(late))
+    assert not is_published(late)
 
 
 @requires_s3

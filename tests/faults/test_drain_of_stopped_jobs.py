@@ -69,7 +69,8 @@ def test_drain_waits_for_a_suspended_job_unless_that_is_cancelled(cluster, is_ca
 
     def get_decisive_status():
         status = cluster.get_worker_status(old_worker)
-        return status if job_id in (status["problem"] or "") or status["state"] == "drained" else None
+        is_decisive = job_id in (status["problem"] or "") or status["state"] == "drained"
+        return status if is_decisive else None
 
     assert wait_until(get_decisive_status, "the drain waits or ends")["state"] == "draining"
     if is_cancelled:

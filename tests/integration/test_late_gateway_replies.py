@@ -6,7 +6,7 @@ import pytest
 
 from support.checker import read_manifest
 from support.inputs import InputTree
-from support.s3_proxy import insert_s3_proxy, make_error_action
+from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
@@ -32,3 +32,19 @@ def test_late_job_omits_a_file_only_for_a_lasting_refusal(cluster, minio_server,
     else:
         assert "b.dat" in result.stderr
         tree.sort(["in"], "night-late-1", ["in/b.dat", "in/c.dat"], options)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+@pytest.mark.parametrize("status", [400, 501, 507])
+def test_late_job_omits_no_file_for_a_bare_status_of_a_gateway(cluster, minio_server, status):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], "night", ["in/a.dat"])
+    tree.write_files("in/b.dat", "in/c.dat")
+    rule = proxy.add_rule(r"^GET \S*/b\.dat\s",
+                          [lambda request: request.send_reply(Reply(status, b""))])
+    job = tree.sort(["in"], "night-late-1", ["in/b.dat", "in/c.dat"],
+                    ["--exclude-sorted", tree.get_url("night"), "--max-bad-files", 1])
+    assert rule.match_count == 1 and not read_manifest(job).get("omitted_files")
