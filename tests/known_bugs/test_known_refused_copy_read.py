@@ -19,8 +19,8 @@ def test_refused_read_at_the_commit_makes_no_skipped_copy_late(cluster, minio_se
     tree.write_files("first/a.dat", "second/b.dat")
     tree.write_records("second/copy.dat", tree.records["first/a.dat"])
     tree.sort(["first"], "night-1", ["first/a.dat"])
-    job = tree.create_job(["second"], "night-2", ["second/b.dat"],
-                          ["--exclude-sorted", tree.get_url("night-1"), "--duplicate-files", "skip"])
+    options = ["--exclude-sorted", tree.get_url("night-1"), "--duplicate-files", "skip"]
+    job = tree.create_job(["second"], "night-2", ["second/b.dat"], options)
     job_id = cluster.submit_job(job)
     coordinator.wait_for_fault("coordinator.late_files", "block")
     rule = proxy.add_rule(r"^GET \S*/copy\.dat\s", [make_error_action(403, "AccessDenied")])
