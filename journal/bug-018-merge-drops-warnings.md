@@ -1,6 +1,8 @@
 # Bug 18: a merged month loses its nights' warnings about omitted and withdrawn files
 
-State: fixed
+State: partly fixed
+
+Known issue: If a merge of a merge has inherited a late file without a date in its path, and that file changes before its night's late output sorts it, readers of both still warn of `late_files`. No record is missing; merge the nights and their late outputs again.
 
 Found by the model testers "clients" (find 3) and "operator" (find 12), on 2b3457f.
 
@@ -43,3 +45,7 @@ In `tests/integration/test_merge_warnings.py`: `test_merge_inherits_the_lists_of
 `test_two_months_do_not_report_a_late_file_that_the_second_holds` and `test_merge_of_a_month_recognizes_the_late_output_of_a_night` in `tests/integration/test_reused_names.py` had the false warning before the versions were recorded.
 
 `ManifestTest.LateFileDetailsFitIntoTheMemoryLimitOfEarlierReleases` fails without the limit. The script of "warnings2" passes with the programs of 1.0, 1.1 and 1.2.
+
+## What remains
+
+The model tester "readers5" (find 2) showed a false warning that 1.2 does not give. A second merge names the first as the owner of an inherited late file, so the night's late output does not count as its repair once the file has changed. No fix was attempted, since a wider rule for repairs has hidden missing files before (bug 141). `test_merge_of_a_merge_accepts_the_late_output_of_its_night` is an expected failure.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: `verify --input` with the nights' input files fails a correct merge of the nights if a copy that a night skipped has been moved, or if its original is outside the merge; name the nights' outputs in `--input`, or leave the copies out.
+Known issue: `verify --input` with the nights' input files fails a correct merge of the nights if a copy that a night skipped has been moved, or if its original is outside the merge; name the nights' outputs in `--input`, or leave the copies out. It also fails a late output that was copied without its first output while the original exists; copy both.
 
 Found by the model tester "clients" (find 5), on 2b3457f.
 
@@ -39,3 +39,5 @@ None beyond that of bug 19. An archive with another layout still needs its omitt
 ## Tests
 
 Five cases of `test_verify_named_input.py` failed on 1.2 with exit status 1: archived input with a duplicate, with a duplicate of an inherited source, with an omitted file (directory and glob), and late outputs. `test_output_that_was_archived_below_its_input_is_verified` and `test_deleted_excluded_output_matters_only_for_the_files_that_it_held` failed after the first fix. The scripts of "clients" and "proof" pass. `test_merge_that_lacks_the_holder_of_a_removed_copy_is_a_problem` failed with the undone fix, with exit status 0. `test_merge_is_verified_without_the_copies_that_its_nights_skipped` failed before the present rule, also with a holder of release 1.0. The copy whose original is outside the merge has an expected failure in `tests/known_bugs/test_known_earlier_outputs.py`.
+
+The model tester "readers5" (find 4) showed that the original of a late output that was copied alone hides the copy's input files. No fix was attempted. `test_verify_accepts_a_late_output_that_was_copied_alone` is an expected failure.

@@ -1,6 +1,8 @@
 # Bug 204: `generate` refuses its own partial output
 
-State: fixed
+State: open
+
+Known issue: After an interruption or exit status 3, a repeated `generate` refuses its own partial output. Delete the directory first.
 
 Found by the model tester "clients3" (a lead), on 6491d93.
 
@@ -14,12 +16,12 @@ The directory had to be empty. Accepting the planned names would mix two dataset
 
 ## Fix
 
-A hidden marker, named after a hash of the tasks, exists until the dataset is complete. A command that finds its marker writes the missing files, and deletes the temporary ones. Another command's marker alone does not make a directory nonempty.
+A hidden marker, named after a hash of the tasks, let a repeated command write only the missing files, and delete the temporary ones. The model tester "readers5" (find 1) then showed that `rm DIRECTORY/*` leaves the marker, after which the command adopted other files of the same names and sizes, and deleted foreign temporary files. That is worse than the refusal, so the fix was undone.
 
 ## Cost
 
-One write and one deletion of an empty file. Without permission to delete, the marker stays; jobs skip it.
+None.
 
 ## Tests
 
-`test_repeated_command_completes_an_interrupted_dataset` got exit status 2 on both storages before the fix. It also checks that another seed, and a repeat after the success, are refused. `test_command_that_wrote_no_file_does_not_prevent_another_dataset` is the nearest ordinary case.
+`test_repeated_command_completes_an_interrupted_dataset` is an expected failure.

@@ -8,7 +8,6 @@
 #include "base/sizes.h"
 #include "output/range_writer.h"
 #include "proto/output_file.h"
-#include "sort/byte_hash.h"
 #include "sort/record_layout.h"
 #include "storage/storage.h"
 #include "storage/url.h"
@@ -26,7 +25,6 @@ constexpr uint64_t kMinFileCount = 32;
 constexpr uint64_t kMinFileBytes = 1'000'000;
 constexpr uint64_t kMaxFileCount = 100'000;
 constexpr uint64_t kDatasetBytesPerSmallFile = 100'000;
-constexpr std::string_view kMarkerPrefix = ".unfinished-dataset-";
 
 // Returns the record size to use.
 Result<uint32_t> resolve_record_size(const Distribution& distribution, uint32_t record_size) {
@@ -114,43 +112,16 @@ std::vector<proto::Task> select_shard(std::vector<proto::Task> tasks,
   return selected_tasks;
 }
 
-// Returns the file that exists while `tasks` are unfinished. Other options give the same names and
-// sizes to other records, so only this marker shows that a partial dataset can be completed.
-std::string get_marker_url(const std::string& output_url, const std::vector<proto::Task>& tasks) {
-  uint64_t hash = 0;
-  for (const proto::Task& task : tasks) {
-    const std::string text = task.SerializeAsString();
-    hash = sort::hash_bytes(std::as_bytes(std::span(text)), hash);
-  }
-  return storage::join_url(output_url, fmt::format("{}{:016x}", kMarkerPrefix, hash));
-}
-
-// Creates `url`, the marker, and the directories of `tasks`. `url` must be empty or have that
-// marker. Returns the files to delete once the dataset is complete.
-Result<std::vector<std::string>> prepare_directories(const std::string& url,
-                                                     const std::vector<proto::Task>& tasks) {
+// Creates `url`, which must be empty, and the directories of `tasks` below it.
+Status prepare_directories(const std::string& url, const std::vector<proto::Task>& tasks) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
   if (storage->get_file_info(url).ok()) {
     return make_error(StatusCode::kInvalidArgument, "output={} is a file, not a directory", url);
   }
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files, storage->list_files(url));
-  const std::string marker_url = get_marker_url(url, tasks);
-  const bool has_marker = std::ranges::count(files, marker_url, &storage::FileInfo::url) > 0;
-  std::vector<std::string> temporary_urls;
-  std::vector<std::string> stale_marker_urls;
-  for (const storage::FileInfo& file : files) {
-    const std::string name = storage::get_base_name(file.url);
-    if (name.starts_with(kMarkerPrefix)) {
-      if (file.url != marker_url) stale_marker_urls.push_back(file.url);
-    } else if (!has_marker) {
-      return make_error(StatusCode::kInvalidArgument, "output={} is not empty: it holds {}", url,
-                        file.url);
-    } else if (name.starts_with('.') && name.ends_with(".tmp")) {
-      temporary_urls.push_back(file.url);
-    }
-  }
-  for (const std::string& stale_url : stale_marker_urls) {
-    RS_RETURN_IF_ERROR(storage->delete_file(stale_url));
+  if (!files.empty()) {
+    return make_error(StatusCode::kInvalidArgument, "output={} is not empty: it holds {}", url,
+                      files.front().url);
   }
   std::set<std::string> directory_urls = {url};
   for (const proto::Task& task : tasks) {
@@ -159,10 +130,7 @@ Result<std::vector<std::string>> prepare_directories(const std::string& url,
   for (const std::string& directory_url : directory_urls) {
     RS_RETURN_IF_ERROR(storage->prepare_directory(directory_url));
   }
-  const Status status = storage->create_if_absent(marker_url, "");
-  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
-  temporary_urls.push_back(marker_url);
-  return temporary_urls;
+  return {};
 }
 
 // Runs `tasks` until a listing shows all of their files. A distributed store can lose a finished
@@ -277,14 +245,8 @@ Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
                                          const TaskRunner& run_tasks) {
   RS_ASSIGN_OR_RETURN(const std::vector<proto::Task> tasks, plan_generate_tasks(options));
   RS_ASSIGN_OR_RETURN(const Distribution* distribution, find_distribution(options.distribution));
-  RS_ASSIGN_OR_RETURN(const std::vector<std::string> temporary_urls,
-                      prepare_directories(options.output_url, tasks));
+  RS_RETURN_IF_ERROR(prepare_directories(options.output_url, tasks));
   RS_RETURN_IF_ERROR(write_files(options.output_url, tasks, run_tasks));
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(options.output_url));
-  for (const std::string& url : temporary_urls) {
-    // A writer needs no permission to delete, and a job skips these hidden files.
-    RS_RETURN_IF_ERROR(keep_outage(storage->delete_file(url)));
-  }
   uint64_t record_count = 0;
   for (const proto::Task& task : tasks) record_count += task.generate().record_count();
   const uint32_t record_size = tasks.front().generate().record_size();

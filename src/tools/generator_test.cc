@@ -100,10 +100,8 @@ TEST_F(GeneratorTest, RewritesAFileThatTheStoreLosesAndFailsIfItKeepsLosingIt) {
         });
     EXPECT_EQ(task_counts, (std::vector<size_t>{task_counts[0], 1, 1}));
     EXPECT_EQ(summary.ok(), loss_count == 2);
-    const std::vector<storage::FileInfo> files = storage.list_files(options.output_url).value();
-    const auto is_data = [](const storage::FileInfo& file) { return file.url.ends_with(".dat"); };
-    EXPECT_EQ(std::ranges::count_if(files, is_data), task_counts[0] - (summary.ok() ? 0 : 1));
-    EXPECT_EQ(files.size(), task_counts[0]);  // After a failure, one is the marker.
+    EXPECT_EQ(storage.list_files(options.output_url).value().size(),
+              task_counts[0] - (summary.ok() ? 0 : 1));
   }
 }
 

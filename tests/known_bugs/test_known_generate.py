@@ -1,7 +1,6 @@
-"""`generate` completes its own partial dataset, and no other."""
+"""Open bugs of `generate`."""
 
-import pytest
-
+from support.known_bug import expect_bug, mark_known_bug
 from support.process import wait_until
 
 OPTIONS = ("--size", "4MB", "--distribution", "uniform")
@@ -17,7 +16,7 @@ def read_files(storage, directory):
             for path in storage.list_files(directory)}
 
 
-@pytest.mark.all_storages
+@mark_known_bug(204)
 def test_repeated_command_completes_an_interrupted_dataset(cluster, storage):
     generate_dataset(cluster, "expected")
     process = cluster.start_process("generate", "--output", storage.get_url("data"), *OPTIONS,
@@ -28,14 +27,6 @@ def test_repeated_command_completes_an_interrupted_dataset(cluster, storage):
     process.kill()
     assert "is not empty" in generate_dataset(cluster, "data", "--seed", 7,
                                               expected_status=2).stderr
-    generate_dataset(cluster, "data")
-    assert read_files(storage, "data") == read_files(storage, "expected")
-    assert "is not empty" in generate_dataset(cluster, "data", expected_status=2).stderr
-
-
-def test_command_that_wrote_no_file_does_not_prevent_another_dataset(cluster, storage):
-    generate_dataset(cluster, "data", *cluster.get_coordinator_option(), "--connect-timeout",
-                     "100ms", expected_status=3)
-    for path in ("data", "expected"):
-        generate_dataset(cluster, path, "--seed", 7)
-    assert read_files(storage, "data") == read_files(storage, "expected")
+    with expect_bug():
+        generate_dataset(cluster, "data")
+        assert read_files(storage, "data") == read_files(storage, "expected")
