@@ -274,8 +274,19 @@ get_output_url() {
 
 # A night's outputs have the indexes from `start_indexes`, which is 1 if it lacks its first output,
 # to before `end_indexes`. `job_urls` has the first output's URL as JSON text, with links resolved.
-# `removed_source_urls` has the first file that was withdrawn after the first output's job read it.
+# `removed_source_urls` has a file that was withdrawn after the first output's job read it.
 declare -A start_indexes end_indexes job_urls output_errors removed_source_urls
+
+# Usage: find_removed_source DAY_OFFSET. Requires: `reply` has the ranges of that night's first
+# output. With a shared input, a URL without that night's date may be a source of another night.
+find_removed_source() {
+  local text='([^"\\]|\\.)*' date=
+  [[ $reply == *'"removed_sources":["'* ]] || return 0
+  ! $has_shared_input || date=$(shift_date "$1" "$day")
+  if [[ $reply =~ \"removed_sources\":\[(\"$text\",)*(\"$text$date$text\") ]]; then
+    removed_source_urls[$1]=${BASH_REMATCH[3]}
+  fi
+}
 
 # Usage: find_outputs DAY_OFFSET
 find_outputs() {
@@ -284,9 +295,7 @@ find_outputs() {
   for ((index = 0; ; ++index)); do
     url=$(get_output_url "$1" "$index")
     if run_quietly ranges --json "$url"; then
-      if ((index == 0)) && [[ $reply =~ \"removed_sources\":\[(\"([^\"\\]|\\.)*\") ]]; then
-        removed_source_urls[$1]=${BASH_REMATCH[1]}
-      fi
+      ((index != 0)) || find_removed_source "$1"
     elif has_member code '"data_loss"'; then
       # A damaged output still has its sources, and must not prevent tonight's job.
       output_errors[$url]=$reply

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. After the outputs are copied or moved, a first output of 1.2 still excludes its neighbours at their old URLs, so a late file that only an old neighbour holds stays unsorted, with status 0; delete the old outputs, but keep their bucket, for three nights.
+Known issue: A day with only files that an `--exclude` argument matches counts as missed for three nights (status 4); sort it with `--allow-empty`, or put the pattern in the configuration file. After the outputs are copied or moved, a first output of 1.2 still excludes its neighbours at their old URLs, so a late file that only an old neighbour holds stays unsorted, with status 0; delete the old outputs, but keep their bucket, for three nights. A nightly command of 1.2 that outlasts the upgrade records its `--exclude` for another night, whose matching late files then stay unsorted, with status 0; let it end before you upgrade.
 
 Found by the model tester "operations" (find 1), on 2b3457f.
 
@@ -64,11 +64,18 @@ Its find 4 followed from the rule that a repeat's pattern lasts: a late file tha
 
 The model tester "splits3" (find 2) showed that an undated output with the nights' base name counted as another night, so its move went unnoticed for a night of 1.2. A night needs a date again. The third case of `test_moved_output_that_a_night_of_release_1_2_excluded_is_noticed` failed before.
 
-A night without a date, or of 1.2, records no single file that it left to another output. Its own repeat sorted those files again once that output was moved. The repeat's late job now has `--check-exclusions`, which refuses it unless it names that output's job or a merge with files of the input; for a night of 1.2, any new output. If no output holds the files, the command that ends an exclusion sorts them. Recording the files was rejected for its size, as in bug 184.
+A night without a date, or of 1.2, records no single file that it left to another output. Its own repeat sorted those files again once that output was moved. The repeat's late job now has `--check-exclusions`, which refuses it unless it names that output's job or a direct merge of it; for a night of 1.2, any new output. If no output holds the files, the command that ends an exclusion sorts them. Recording the files was rejected for its size, as in bug 184.
 
 The model tester "operator5" (finds 1 and 2, the first a regression) showed that a job which 1.2 accepted and this release published had `transient_exclude` in its list, and so passed on another night's pattern, and lost its excluded output. Such a job has neither pins nor `exclusions`, and its list now lacks the member.
 
+The model tester "nightly5" found, on 7d0863e:
+
+- Find 4, a regression: a night of 1.2 whose directory links to a path without the date took each neighbour for a holder. The date is now also sought in the input URLs as given.
+- Find 5: one named merge excused every missing holder. It must now have that holder's job among its inputs. A merge of that merge is not recognized, so the repeat stays refused until the files are removed.
+
 ## What remains
+
+A late job that the script of 1.2 submits to this release looks like one whose pattern is meant for its night (the script of find 1 of "operator5" still fails). The changelog has the step.
 
 A refused command leaves no record. A day with only excluded files and a missed day whose files match tonight's pattern thus leave the same input and outputs, and only the second needs the alarm. Publishing an empty output instead of the refusal was rejected: a day with a checksum file and no scans would exit with 0.
 
@@ -91,3 +98,5 @@ For find 3 of "final2", `test_next_night_does_not_sort_the_file_of_a_moved_outpu
 `tests/integration/test_nightly_holders.py` has the reused URLs, the merge, the undated input and the list of 1.2. All failed on 6491d93, except two nearest ordinary cases: the cumulative input, and the deleted neighbour of 1.2. `test_new_key_is_accepted_with_a_duplicate_policy_on_the_command_line` got status 4 there. The tests of copied and moved outputs in the same file, and `test_plain_repeat_keeps_the_exclusion_of_an_earlier_repeat_until_it_is_ended`, failed on 6315ee0 on their records or exit status. That test now expects status 4 of the plain repeat.
 
 In `tests/integration/test_nightly_status.py`, all cases of `test_repeat_does_not_sort_the_unrecorded_file_of_a_missing_output`, and `test_plain_repeat_reports_a_repaired_file_that_an_earlier_repeat_excluded`, got status 0 before. `src/output/input_list_test.cc` covers the jobs of 1.2. The testers' scripts pass.
+
+For finds 4 and 5 of "nightly5", `test_linked_night_of_release_1_2_accepts_a_late_file_after_a_replaced_neighbour` got status 4 before, and `test_merge_of_one_missing_output_excuses_no_other` status 0. Their scripts pass.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If commands for nights that are more than a window apart start at the same moment on two hosts or as two users, both can publish a file of a further `--input` without the date, with status 0. A merge or read of both outputs is refused. Run all nightly commands as one user on one host.
+Known issue: If commands for nights that are more than a window apart start at the same moment on two hosts or as two users, both can publish a file of a further `--input` without the date, with status 0. A merge or read of both outputs is refused. Run all nightly commands as one user on one host. A night outside the window also publishes again, with status 0, an earlier output in such an input, or a file there that its night skipped as a duplicate of one of its own files; remove both after their night. Nights are refused if such an input is empty (keep an empty file in it), or if two nights with its files are deleted to be sorted again (pass `--duplicate-files keep`). With day directories that link to paths without the date, another night's late file is refused once a holder is deleted; repeat that night's command.
 
 Found by the model tester "final2" (find 1), on bfb08d1. Release 1.2 has it too.
 
@@ -44,7 +44,14 @@ Rejected:
 - Naming all nights in `--exclude-sorted`. An archived file or a damaged output of any age would fail every night, no name could be reused, and all sources would be in memory.
 - Leaving undated inputs out of a repeat, which would lose the late files of an input with the date in another form.
 
+The model tester "nightly5" found, on 7d0863e:
+
+- Finds 1 and 1b, regressions: `[0-9]*` in the series' glob matched a backup such as `2027-03.bak` or `DATE-late-1.old`, which then held the files of a night that was sorted again. It now matches only digits. A copy whose name differs only in digits still counts as a night.
+- Finds 2 and 3, regressions: a holder outside the window refused new content under any name that it had sorted or skipped, such as a weekday's. Its names no longer count, unless a source has no checksum. A file that has stayed is still refused after a correction, by the records of the window.
+
 ## What remains
+
+Finds 7 and 8 of "nightly5" are in 1.2 too, and were not attempted before the release. A range file gets no entry in `skipped_copies`, and the `duplicate` entries of `skipped_files` have no checksum and are not read. Nor were three refusals from its notes: an emptied input, as in 1.2; two deleted nights, whose files cannot be told from those of a merged night; and a deleted holder of a night whose link hides its date.
 
 The locks are files of one user on one host. Two commands that both find no unfinished job, and then submit, do not see each other, and the final comparison covers only a window. Comparing all outputs there would give status 4 for ever to a constant report that two distant nights hold by design. The coordinator would have to expand the glob at each seal, which was not built.
 
@@ -54,10 +61,12 @@ A file cannot be recognized once all outputs that have sorted or recorded it are
 
 One entry of the input list for each file that stays, in every night. A night also reads the input list of each output that holds such a file. A merge keeps one of equal entries. A repeat that newly leaves a file to an output other than a night's publishes an empty late output. With `--exclude-sorted` and an undated input, the script looks for six more outputs.
 
-Only with an undated input or a list: each `submit` expands two globs and reads the manifest of every night that is kept. Each listing reads the manifests and input lists of those with a common input URL, and the head of a file whose name was used before. Commands of one series run one at a time. A failed night writes its ranges again if any such output was added meanwhile ([bug 168](bug-168-next-night-discards-ranges.md)). The request has one more field. A repeat of a night with a file that 1.2 sorted twice now exits with status 4, and reports it as removed.
+Only with an undated input or a list: each `submit` expands two globs and reads the manifest of every night that is kept. Each listing reads the manifests and input lists of those with a common input URL, and the head of a file whose name was used before. Commands of one series run one at a time. A failed night writes its ranges again if any such output was added meanwhile ([bug 168](bug-168-next-night-discards-ranges.md)). With 10,000 files a night, "nightly5" measured 39 s for a night of two files after 120 nights and 119 s after 365, instead of 1.5 s, on a busy machine. The request has one more field. A repeat of a night with a file that 1.2 sorted twice now exits with status 4, and reports it as removed.
 
 ## Tests
 
 In `tests/integration/test_nightly_holders.py`, `test_file_of_an_undated_input_is_sorted_once` and `test_night_that_is_sorted_again_keeps_its_file_of_an_undated_input` had the file in two outputs before, and `test_file_of_an_undated_input_is_refused_once_its_night_is_deleted` got status 0. The original script passes. For finds 1, 2 and 6 of "nightly3", `test_night_that_excludes_a_merged_output_skips_the_files_of_its_neighbours`, `test_damaged_holder_outside_the_window_refuses_only_its_files` and `test_repeat_publishes_no_output_for_an_undated_file_of_the_next_night` failed before. Their scripts pass, as does that of find 7. `AllocatesOneEntryForACopyThatEveryNightRecords` in `src/input/input_selection_test.cc` fails without its repair. Both cases of `test_night_with_an_exclusion_skips_the_sorted_files_of_its_input_list` failed before theirs.
 
-Without `--series`, the tests of `tests/integration/test_nightly_series.py` had a file in two outputs or lacked its refusal, except the nearest ordinary case, a reused name. The scripts of the three finds pass. `test_distant_nights_that_start_together_on_two_hosts_share_no_file` in `tests/known_bugs/test_known_nightly.py` is the expected failure.
+Without `--series`, the tests of `tests/integration/test_nightly_series.py` had a file in two outputs or lacked its refusal, except the nearest ordinary case, a reused name. The scripts of the three finds pass. `test_distant_nights_that_start_together_on_two_hosts_share_no_file` in `tests/known_bugs/test_known_nightly.py` is the expected failure of the two hosts; the other tests with this bug's number there cover the rest.
+
+For finds 1 to 3 of "nightly5", `test_backup_of_a_night_hides_no_file_when_it_is_sorted_again` lacked records before, and `test_file_that_stays_refuses_no_reused_name_of_its_distant_night` and `test_name_that_returns_after_two_windows_is_a_new_file` got status 2. `test_corrected_file_that_has_stayed_since_a_distant_night_is_refused` has the nearest refusal. The scripts pass. That of find 7 of "operator5" still fails, since it follows the first version of the changelog's step. With removal after the window it gave no warning, but status 2 once the directory was empty. The step now keeps an empty file there, and the script passes with it.

@@ -130,9 +130,10 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
     }
   } else {
     if (options.replaces_exclusions) request.mutable_input_options()->clear_exclude_patterns();
-    RS_RETURN_IF_ERROR(options.records_exclusions
-                           ? client::record_exclusions(options.inherited_output_url, request)
-                           : client::inherit_options(options.inherited_output_url, request));
+    RS_RETURN_IF_ERROR(
+        options.records_exclusions
+            ? client::record_exclusions(options.inherited_output_url, options.job, request)
+            : client::inherit_options(options.inherited_output_url, options.job, request));
   }
   if (!options.series_glob.empty()) {
     RS_ASSIGN_OR_RETURN(const std::vector<std::string> warnings,
@@ -140,7 +141,7 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
     for (const std::string& warning : warnings) console::print_warning(warning);
   }
   if (!options.checked_output_url.empty())
-    RS_RETURN_IF_ERROR(client::check_exclusions(options.checked_output_url, request));
+    RS_RETURN_IF_ERROR(client::check_exclusions(options.checked_output_url, options.job, request));
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));

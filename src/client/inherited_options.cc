@@ -221,16 +221,15 @@ Result<bool> is_holder_missing(const RecordedJob& job, const proto::Exclusion& h
   return !has_input_file(job, sources);
 }
 
-// Whether one of `urls` is `holder` after a move, or a merge with files of the input of `job`.
+// Whether one of `urls` is `holder` after a move, or a merge of it.
 // Release 1.2 recorded neither the holder's job nor whether it had such files, so any URL counts.
-Result<bool> has_successor(const RecordedJob& job, const proto::Exclusion& holder,
-                           const std::vector<std::string>& urls) {
+Result<bool> has_successor(const proto::Exclusion& holder, const std::vector<std::string>& urls) {
   if (holder.job_id().empty()) return !urls.empty();
   for (const std::string& url : urls) {
     RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url));
     if (manifest.job_id == holder.job_id()) return true;
     RS_ASSIGN_OR_RETURN(const output::OutputSources sources, output::read_sources(url, manifest));
-    if (sources.has_earlier_output && has_input_file(job, sources)) return true;
+    if (sources.earlier_job_ids.contains(holder.job_id())) return true;
   }
   return false;
 }
@@ -238,20 +237,24 @@ Result<bool> has_successor(const RecordedJob& job, const proto::Exclusion& holde
 // Whether `holder_url` is an output of the night of `output_url`, or of another night. Those share
 // only an input without the date, and each such file is in the night's skipped_copies.
 bool is_nightly_output(const std::string& holder_url, const std::string& output_url,
-                       const output::Manifest& manifest) {
+                       const RecordedJob& job, const JobOptions& given_options) {
+  // A link may hide the date in the manifest. Only for release 1.2 is every neighbour a holder.
+  const bool is_dated = output::is_dated_night(output_url, job.manifest.input_urls) ||
+                        (!job.marks_transient_patterns &&
+                         output::is_dated_night(output_url, given_options.input_urls));
   return get_first_output_url(holder_url) == get_first_output_url(output_url) ||
-         (output::is_dated_night(output_url, manifest.input_urls) &&
-          output::are_different_nights(holder_url, output_url));
+         (is_dated && output::are_different_nights(holder_url, output_url));
 }
 
 }  // namespace
 
-Status inherit_options(const std::string& output_url, proto::JobRequest& request) {
+Status inherit_options(const std::string& output_url, const JobOptions& given_options,
+                       proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
   apply_options(output_url, night, request);
   for (const proto::Exclusion& holder : night.job.holders) {
     const std::string& url = holder.output_url();
-    if (is_nightly_output(url, output_url, night.job.manifest)) continue;
+    if (is_nightly_output(url, output_url, night.job, given_options)) continue;
     RS_ASSIGN_OR_RETURN(const bool is_missing, is_holder_missing(night.job, holder));
     if (!is_missing) continue;
     request.set_listing_refusal(fmt::format(
@@ -270,7 +273,8 @@ Status inherit_exclude_patterns(const std::string& output_url, proto::JobRequest
   return {};
 }
 
-Status check_exclusions(const std::string& output_url, proto::JobRequest& request) {
+Status check_exclusions(const std::string& output_url, const JobOptions& given_options,
+                        proto::JobRequest& request) {
   const proto::InputOptions& options = request.input_options();
   if (options.duplicate_files() == proto::DUPLICATES_KEEP) return {};
   RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
@@ -283,13 +287,13 @@ Status check_exclusions(const std::string& output_url, proto::JobRequest& reques
   std::vector<std::string> new_urls;
   for (const std::string& url :
        subtract_patterns(options.excluded_output_urls(), job.options.excluded_output_urls())) {
-    if (!is_nightly_output(url, output_url, job.manifest)) new_urls.push_back(url);
+    if (!is_nightly_output(url, output_url, job, given_options)) new_urls.push_back(url);
   }
   for (const proto::Exclusion& holder : job.holders) {
-    if (is_nightly_output(holder.output_url(), output_url, job.manifest)) continue;
+    if (is_nightly_output(holder.output_url(), output_url, job, given_options)) continue;
     RS_ASSIGN_OR_RETURN(const bool is_missing, is_holder_missing(job, holder));
     if (!is_missing) continue;
-    RS_ASSIGN_OR_RETURN(const bool is_named, has_successor(job, holder, new_urls));
+    RS_ASSIGN_OR_RETURN(const bool is_named, has_successor(holder, new_urls));
     if (is_named) continue;
     request.set_listing_refusal(fmt::format(
         "output={} left files of this input to output={}, which is missing or was replaced, so "
@@ -301,7 +305,8 @@ Status check_exclusions(const std::string& output_url, proto::JobRequest& reques
   return {};
 }
 
-Status record_exclusions(const std::string& output_url, proto::JobRequest& request) {
+Status record_exclusions(const std::string& output_url, const JobOptions& given_options,
+                         proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const NightOptions night, read_night_options(output_url));
   proto::JobRequest given_request = request;
   const bool has_new_exclusion = apply_options(output_url, night, request);
@@ -314,7 +319,7 @@ Status record_exclusions(const std::string& output_url, proto::JobRequest& reque
   }
   // The new output would not pass on a missing one.
   given_request.clear_listing_refusal();
-  RS_RETURN_IF_ERROR(check_exclusions(output_url, given_request));
+  RS_RETURN_IF_ERROR(check_exclusions(output_url, given_options, given_request));
   if (!given_request.listing_refusal().empty())
     return absl::InvalidArgumentError(given_request.listing_refusal());
   // Without input, the job succeeds whatever the state of the late files.

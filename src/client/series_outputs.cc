@@ -1,6 +1,8 @@
 #include "client/series_outputs.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_replace.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 
@@ -23,6 +25,14 @@ Status add_directory_urls(const std::string& glob, std::vector<std::string>& url
   input::ListingBudget budget;
   RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion,
                       input::expand_url(url + "/.", request, budget));
+  // [0-9]* stands for a number. A backup such as 2027-03.bak or DATE-late-1.old is no holder.
+  if (const size_t offset = url.find("[0-9]*"); offset != std::string::npos) {
+    const std::string pattern =
+        "*" + absl::StrReplaceAll(url.substr(url.rfind('/', offset)), {{"[0-9]*", "+([0-9])"}});
+    std::erase_if(expansion.directory_urls, [&](const std::string& directory_url) {
+      return fnmatch(pattern.c_str(), directory_url.c_str(), FNM_EXTMATCH | FNM_NOESCAPE) != 0;
+    });
+  }
   std::ranges::move(expansion.directory_urls, std::back_inserter(urls));
   return expansion.omissions.get_status();
 }

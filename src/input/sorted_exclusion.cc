@@ -46,6 +46,7 @@ class SortedExclusion {
     RS_ASSIGN_OR_RETURN(ExcludedOutputs excluded,
                         read_excluded_outputs(request_, listed_files, context, selection_.notices));
     excluded_outputs_ = std::move(excluded.outputs);
+    named_output_count_ = excluded.named_output_count;
     release_free_memory();
     RS_RETURN_IF_ERROR(find_held_outputs());
     RangeCopyFinder range_copies(excluded.listed_outputs, request_.record_size());
@@ -62,7 +63,7 @@ class SortedExclusion {
     }
     record_siblings(excluded.listed_outputs);
     record_exclusions(excluded.listed_outputs);
-    RS_RETURN_IF_ERROR(check_missing_sources(excluded.named_output_count, context.stop_token));
+    RS_RETURN_IF_ERROR(check_missing_sources(context.stop_token));
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
     refuse_changed_copies(excluded.released_copy_urls);
     if (!keeps_duplicates_) RS_RETURN_IF_ERROR(range_copies.refuse_copies(selection_, context));
@@ -309,7 +310,9 @@ class SortedExclusion {
   void refuse_changed_copies(const absl::flat_hash_set<std::string>& released_urls) {
     if (keeps_duplicates_) return;
     absl::flat_hash_map<std::string_view, std::string_view> output_urls;  // By the copy's name.
-    for (const output::OutputSources& output : excluded_outputs_) {
+    for (size_t index = 0; index < excluded_outputs_.size(); ++index) {
+      if (is_distant_night(index)) continue;
+      const output::OutputSources& output = excluded_outputs_[index];
       for (const proto::SkippedCopy& copy : output.skipped_copies) {
         if (released_urls.contains(copy.file().url())) continue;
         output_urls[remove_compression_extension(copy.file().url())] = output.output_url;
@@ -334,7 +337,7 @@ class SortedExclusion {
   // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier
   // content excuses no rewrite: a backup of a corrected file looks like a rotated log.
   // A further holder may be of any age, so its withdrawn sources are not reported.
-  Status check_missing_sources(size_t named_output_count, const std::stop_token& stop_token) {
+  Status check_missing_sources(const std::stop_token& stop_token) {
     absl::flat_hash_set<uint64_t> file_sizes;
     for (const proto::InputFile& file : selection_.files) file_sizes.insert(file.size_bytes());
     const bool has_compressed_file = std::ranges::any_of(
@@ -343,16 +346,17 @@ class SortedExclusion {
     absl::flat_hash_map<uint64_t, sort::Source> moved_sources;
     for (size_t index = 0; index < excluded_outputs_.size(); ++index) {
       const output::OutputSources& output = excluded_outputs_[index];
+      const bool allows_reused_names = is_distant_night(index);
       for (const proto::SourceFile& source : output.files) {
         const auto entry = unmatched_files_.find(remove_compression_extension(source.url()));
-        if (entry != unmatched_files_.end()) {
+        if (entry != unmatched_files_.end() && (!allows_reused_names || !source.has_digest())) {
           if (selection_.bad_files.contains(entry->second->url())) continue;
           refuse_changed_file(*entry->second, {&source, 0, output.output_url}, "has");
           continue;
         }
         if (found_contents_.contains(get_content_key(source))) continue;
         const bool is_removed = input_matcher_.is_selected(source.url());
-        if (is_removed && index < named_output_count)
+        if (is_removed && index < named_output_count_)
           (*selection_.provenance.add_removed_sources() = source).clear_digest();
         if (!source.has_digest() && (is_removed || is_same_night(output.output_url)) &&
             (has_compressed_file || file_sizes.contains(source.size_bytes())) &&
@@ -402,6 +406,13 @@ class SortedExclusion {
     return get_first_output_url(output_url) == get_first_output_url(request_.output_url());
   }
 
+  // Whether excluded_outputs_[index] is another night that only holds a skipped file. Its names may
+  // be reused: a file that has stayed in the input is in the skipped_copies of a named night.
+  bool is_distant_night(size_t index) const {
+    return index >= named_output_count_ &&
+           output::are_different_nights(excluded_outputs_[index].output_url, request_.output_url());
+  }
+
   void refuse_changed_file(proto::InputFile& file, const sort::Source& source,
                            std::string_view verb) {
     if (keeps_duplicates_) return;
@@ -420,6 +431,7 @@ class SortedExclusion {
   const proto::JobRequest& request_;
   const InputMatcher input_matcher_;
   std::vector<output::OutputSources> excluded_outputs_;
+  size_t named_output_count_ = 0;
   InputSelection& selection_;
   const bool keeps_duplicates_;
   // A holder may be deleted before its file, so a night records the holder of each skipped file.

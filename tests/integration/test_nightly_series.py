@@ -138,3 +138,68 @@ def test_night_waits_for_any_other_night_of_its_series(cluster, day, is_interrup
     cluster.workers[0].start()
     assert second.wait_for_exit() == 0
     assert read_manifest(nights.make_job(day))["record_count"] == len(records)
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("day, suffix, backup_name", [
+    (f"2027-03/{DAYS[0]}", "", f"2027-03.bak/{DAYS[0]}"),
+    (DAYS[0], "-late-1", f"{DAYS[0]}-late-1.old")], ids=["month", "late_output"])
+def test_backup_of_a_night_hides_no_file_when_it_is_sorted_again(nights, day, suffix, backup_name):
+    sort_new_nights(nights, day)
+    nights.deliver_file(day, "late.dat")
+    nights.sort_day(day, **WINDOW)
+    source = f"sorted/{day}{suffix}/"
+    for path in nights.storage.list_files("sorted"):
+        if path.startswith(source):
+            nights.storage.write_file(path.replace(source, f"sorted/{backup_name}/"),
+                                      nights.storage.read_file(path))
+    for name in (day, f"{day}-late-1"):
+        nights.delete_output(name)
+    nights.sort_day(day, **WINDOW)
+    nights.delete_output(backup_name)
+    nights.check_outputs()
+
+
+def test_old_night_that_is_a_link_in_a_month_directory_is_a_holder(nights):
+    sort_new_nights(nights, f"2027-03/{DAYS[0]}")
+    path = nights.storage.root / f"sorted/2027-03/{DAYS[0]}"
+    path.symlink_to(path.rename(nights.storage.root / "archive"))
+    sort_new_nights(nights, f"2027-03/{DAYS[4]}")
+    assert (read_manifest(nights.make_job(f"2027-03/{DAYS[4]}"))["record_count"]
+            == len(nights.deliveries[-1]))
+
+
+@pytest.mark.parametrize("days", [DAYS[:3], DAYS[0::4]], ids=["recorded", "series"])
+def test_file_that_stays_refuses_no_reused_name_of_its_distant_night(nights, days):
+    nights.deliver_file("shared", "y.dat")
+    sort_new_nights(nights, days[0])
+    nights.storage.delete_file("scans/shared/y.dat")
+    for day in days[1:-1]:
+        sort_new_nights(nights, day, expected_status=4)
+    nights.deliver_file("shared", "y.dat")
+    sort_new_nights(nights, days[-1])
+    nights.check_outputs()
+
+
+def test_name_that_returns_after_two_windows_is_a_new_file(nights):
+    for index, day in enumerate(DAYS[:4]):
+        if index >= 2:
+            nights.storage.delete_file(f"scans/shared/{index - 2}.dat")
+        nights.deliver_file("shared", f"{index % 3}.dat")
+        sort_new_nights(nights, day)
+    nights.check_outputs()
+
+
+def test_corrected_file_that_has_stayed_since_a_distant_night_is_refused(nights):
+    sort_new_nights(nights, *DAYS[:2])
+    nights.deliver_file("shared", "x.dat")
+    assert "x.dat: has changed" in sort_new_nights(nights, DAYS[2], expected_status=2).stderr
+
+
+def test_next_night_ignores_a_neighbours_file_that_a_delayed_night_found_removed(nights):
+    nights.deliver_file("shared", "y.dat")
+    sort_new_nights(nights, DAYS[0])
+    nights.storage.delete_file("scans/shared/y.dat")
+    assert "y.dat" in sort_new_nights(nights, DAYS[1], expected_status=4).stderr
+    sort_new_nights(nights, DAYS[2])
+    nights.check_outputs()

@@ -105,7 +105,42 @@ def test_timeout_ends_only_a_verification_without_workers(cluster, nights):
     assert "--timeout expired: no worker is connected" in result.stderr
 
 
-def test_next_night_reports_a_removed_file_until_its_night_is_sorted_again(nights):
+def test_merge_of_one_missing_output_excuses_no_other(nights):
+    directory = nights.storage.root / "sorted"
+    for name in ("a", "b"):
+        nights.cluster.run_job(nights.make_job(f"all/{name}.dat").replace(
+            output=f"sorted/{name}", records=nights.deliver_file("all", f"{name}.dat")))
+    nights.deliver_file("all", "c.dat")
+    nights.sort_day("all", "--exclude-sorted", directory / "a", directory / "b")
+    nights.cluster.run_job(nights.make_job("all").replace(
+        inputs=["sorted/a"], output="sorted/merged", records=nights.deliveries[0]))
+    nights.delete_output("a")
+    (directory / "b").rename(directory / "moved")
+    options = ("--exclude-sorted", directory / "merged")
+    assert "may already be sorted" in nights.sort_day("all", *options, expected_status=4).stderr
+    nights.sort_day("all", *options, directory / "moved")
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("day", [DAY, NEXT_DAY], ids=["other_command", "own_command"])
+def test_linked_night_of_release_1_2_accepts_a_late_file_after_a_replaced_neighbour(nights, day):
+    for index, name in enumerate((DAY, NEXT_DAY)):
+        nights.deliver_file(f"batch{index}", "a.dat")
+        (nights.storage.root / "scans" / name).symlink_to(f"batch{index}")
+        nights.sort_day(name)
+    convert_input_list_to_release_1_2(nights, NEXT_DAY)
+    nights.delete_output(DAY)
+    nights.sort_day(DAY)
+    nights.deliver_file("batch1", "late.dat")
+    nights.sort_day(day)
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["dated", "shared"])
+def test_next_night_reports_a_removed_file_until_its_night_is_sorted_again(nights, is_shared):
+    if is_shared:
+        nights.options = ("--input", nights.storage.get_url("scans/shared"))
+        nights.deliver_file("shared", "a.dat")
     for day, name in ((DAY, "a.dat"), (DAY, "b.dat"), (NEXT_DAY, "a.dat")):
         nights.deliver_file(day, name)
     nights.sort_day(DAY, "--prepare")

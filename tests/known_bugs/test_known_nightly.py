@@ -91,9 +91,9 @@ exec {BINARY} "$@"
     (host / "gate").touch()
     wait_until(lambda: len(cluster.run_client("status")["jobs"]) == 2, "both jobs")
     cluster.start(1)
-    if [command.wait_for_exit() for command in commands] == [0, 0]:
-        with expect_bug():
-            nights.check_outputs()
+    assert [command.wait_for_exit() for command in commands] == [0, 0]
+    with expect_bug():
+        nights.check_outputs()
 
 
 @mark_known_bug(122)
@@ -112,3 +112,108 @@ def test_original_neighbour_hides_no_file_from_a_copied_night_of_release_1_2(clu
     nights.sort_day(DAY)
     with expect_bug():
         nights.check_outputs()
+
+
+@mark_known_bug(184)
+def test_output_in_an_undated_input_is_sorted_once(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster)
+    cluster.run_job(nights.make_job("claims").replace(
+        output="scans/shared/claims", records=nights.deliver_file("claims", "a.dat")))
+    for day in (DAY, "2027-03-20"):
+        nights.deliver_file(day, "a.dat")
+        nights.sort_day(day, "--input", storage.get_url("scans/shared"))
+    with expect_bug():
+        nights.check_outputs()
+
+
+@mark_known_bug(184)
+def test_distant_night_skips_an_undated_duplicate_of_a_dated_file(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster, "--input", storage.get_url("scans/shared"))
+    for day in (DAY, "2027-03-20"):
+        nights.deliver_file(day, "a.dat")
+    nights.copy_file(f"{DAY}/a.dat", "shared/copy.dat")
+    for day in (DAY, "2027-03-20"):
+        nights.sort_day(day, "--duplicate-files", "skip")
+    with expect_bug():
+        nights.check_outputs()
+
+
+@mark_known_bug(195)
+def test_next_night_reports_a_prepared_file_removed_from_an_undated_input(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster, "--input", storage.get_url("scans/shared"))
+    for directory, name in ((DAY, "a.dat"), (NEXT_DAY, "a.dat"), ("shared", "a.dat"),
+                            ("shared", "b.dat")):
+        nights.deliver_file(directory, name)
+    nights.sort_day(DAY, "--prepare")
+    storage.delete_file("scans/shared/b.dat")
+    nights.sort_day(DAY, expected_status=4)
+    result = nights.sort_day(NEXT_DAY, expected_status=(0, 4))
+    with expect_bug():
+        assert result.returncode == 4
+
+
+@mark_known_bug(122)
+def test_late_job_of_a_script_of_release_1_2_passes_on_no_pattern(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file(DAY, "a.dat")
+    nights.sort_day(DAY)
+    # The script of release 1.2 submits this job with the pattern of the next night's command.
+    cluster.run_job(nights.make_job(DAY, "--exclude", "b.dat", "--stable", "--exclude-sorted",
+                                    storage.get_url(f"sorted/{DAY}")).replace(
+        output=f"sorted/{DAY}-late-1", records=nights.deliver_file(DAY, "c.dat")))
+    nights.deliver_file(DAY, "b.dat")
+    nights.deliver_file(NEXT_DAY, "a.dat")
+    nights.sort_day(NEXT_DAY)
+    with expect_bug():
+        nights.check_outputs()
+
+
+def sort_shared_files(cluster, *days):
+    cluster.start(1)
+    nights = Nights(cluster, "--input", cluster.storage.get_url("scans/shared"))
+    for index, day in enumerate(days):
+        nights.deliver_file(day, "a.dat")
+        nights.deliver_file("shared", f"{index}.dat")
+        nights.sort_day(day)
+    return nights
+
+
+@mark_known_bug(184)
+def test_night_accepts_an_undated_input_whose_last_file_was_removed(cluster, storage):
+    nights = sort_shared_files(cluster, DAY)
+    storage.delete_file("scans/shared/0.dat")
+    nights.deliver_file("2027-03-20", "a.dat")
+    result = nights.sort_day("2027-03-20", expected_status=(0, 2))
+    storage.write_file("scans/shared/empty.dat", b"")
+    nights.sort_day("2027-03-20")
+    with expect_bug():
+        assert result.returncode == 0
+
+
+@mark_known_bug(184)
+def test_two_deleted_nights_with_undated_files_are_sorted_again(cluster):
+    nights = sort_shared_files(cluster, DAY, NEXT_DAY, "2027-03-03")
+    for day in (DAY, NEXT_DAY):
+        nights.delete_output(day)
+    result = nights.sort_day(DAY, expected_status=(0, 2, 4))
+    with expect_bug():
+        assert "may already be sorted" not in result.stderr
+
+
+@mark_known_bug(184)
+def test_deleted_holder_refuses_no_late_file_of_a_linked_night(cluster, storage):
+    for index, day in enumerate((DAY, "2027-03-20")):
+        (storage.root / f"scans/batch{index}").mkdir(parents=True)
+        (storage.root / "scans" / day).symlink_to(f"batch{index}")
+    nights = sort_shared_files(cluster, DAY, "2027-03-20")
+    storage.delete_file("scans/shared/0.dat")
+    nights.delete_output(DAY)
+    for day, name in (("2027-03-20", "late.dat"), ("2027-03-21", "a.dat")):
+        nights.deliver_file(day, name)
+    result = nights.sort_day("2027-03-21", expected_status=(0, 4))
+    with expect_bug():
+        assert result.returncode == 0
