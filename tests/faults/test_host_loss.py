@@ -50,19 +50,18 @@ def test_lost_host_costs_only_its_maps_and_the_budget(cluster, host_count, worke
     # Keeps the job from finishing before the loss.
     gated = GatedJob(cluster, first_occurrence=RANGES_PER_WORKER - 1, job=job)
     main_host = start_bridge(cluster)
-    victims, *_ = [start_host(gated, main_host, index, workers_per_host)
-                   for index in range(host_count)]
+    hosts = [start_host(gated, main_host, index, workers_per_host) for index in range(host_count)]
     cluster.wait_for_workers()
     gated.submit()
     gated.wait_for_status(lambda status: status["reduces"]["completed"] >= worker_count)
-    entries = cluster.list_workers()
-    victim_pids = {worker.pid for worker in victims}
-    lost_run_count = sum(entry["run_count"] for entry in entries
-                         if entry["process_id"] in victim_pids)
+    run_counts = {entry["process_id"]: entry["run_count"] for entry in cluster.list_workers()}
+    # On a loaded machine, a host may have got no map.
+    lost_run_count, lost_index = max((sum(run_counts[worker.pid] for worker in workers), index)
+                                     for index, workers in enumerate(hosts))
 
     # As in a power loss, no peer sees a connection close.
-    main_host.run_command("ip", "link", "set", "host0", "down")
-    for worker in victims:
+    main_host.run_command("ip", "link", "set", f"host{lost_index}", "down")
+    for worker in hosts[lost_index]:
         worker.destroy()
     at_loss = cluster.get_status(gated.job_id)
     assert at_loss["phase"] == "reduce"

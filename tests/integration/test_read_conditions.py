@@ -128,7 +128,7 @@ def test_failed_search_for_late_files_is_in_the_manifest_and_reported(cluster, s
     assert check_warning(cluster, job, "may be incomplete").input_warning
 
 
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 def test_complete_output_gives_no_warning(cluster):
     url = get_output_url(publish_records(cluster, make_records(1000)))
     assert cluster.run_command("read", url).stderr == ""

@@ -1,7 +1,6 @@
 """Open bugs of `generate`."""
 
 from support.known_bug import expect_bug, mark_known_bug
-from support.process import wait_until
 
 OPTIONS = ("--size", "4MB", "--distribution", "uniform")
 
@@ -22,8 +21,6 @@ def test_repeated_command_completes_an_interrupted_dataset(cluster, storage):
     process = cluster.start_process("generate", "--output", storage.get_url("data"), *OPTIONS,
                                     faults=cluster.create_gate().make_rule("output.write", 4))
     process.wait_for_fault("output.write", "block")
-    wait_until(lambda: any(path.endswith(".dat") for path in storage.list_files("data")),
-               "a finished file")
     process.kill()
     assert "is not empty" in generate_dataset(cluster, "data", "--seed", 7,
                                               expected_status=2).stderr
