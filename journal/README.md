@@ -115,7 +115,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | partly fixed |
 | [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
 | [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | fixed |
-| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | fixed |
+| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | partly fixed |
 | [19](bug-019-verify-ignores-replaced-duplicate.md) | `verify --input` passes although a replaced duplicate's records are in no output | fixed |
 | [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
 | [21](bug-021-sort-attaches-across-stores.md) | `sort` attaches to a `sort` on another S3 store | fixed |
@@ -252,7 +252,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [152](bug-152-python-prints-session-token.md) | Python prints a session token that ends in CR, and raises unlisted exceptions | fixed |
 | [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | fixed |
 | [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | fixed |
-| [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | fixed |
+| [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | partly fixed |
 | [156](bug-156-aws-config-misparsed.md) | The program misparses two forms of the AWS configuration | fixed |
 | [157](bug-157-script-host-without-mount.md) | A nightly command on a host without the outputs' mount excludes nothing | fixed |
 | [158](bug-158-emptied-file-is-not-listed.md) | A file that is emptied, or overwritten with a sorted file, after the seal is in no list | fixed |
@@ -263,7 +263,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | fixed |
 | [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | fixed |
 | [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | partly fixed |
-| [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | fixed |
+| [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | partly fixed |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | fixed |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | fixed |
@@ -285,14 +285,14 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [185](bug-185-decided-night-blocked-by-copy.md) | A night in `commit_unknown` can be neither repeated nor cancelled | fixed |
 | [186](bug-186-full-worker-repeats-maps.md) | A worker without scratch repeats maps that cannot succeed | fixed |
 | [187](bug-187-gateway-page-confirms-commit.md) | A gateway's page with status 200 confirms a file of the commit | fixed |
-| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | fixed |
+| [188](bug-188-failed-stat-duplicates-worker-id.md) | One failed stat of a shared scratch gives two workers one id | partly fixed |
 | [189](bug-189-outage-marks-worker-as-failed.md) | A brief outage makes a healthy worker count as failed | fixed |
 | [190](bug-190-verification-waits-for-job.md) | A verification waits for a running job's whole phase | fixed |
 | [191](bug-191-gateway-reply-omits-late-file.md) | One gateway reply makes a late job omit an intact file | fixed |
 | [192](bug-192-path-error-changes-input.md) | An I/O error on one path changes a job's input | fixed |
 | [193](bug-193-credentials-written-in-steps.md) | Credentials that are written key by key fail a waiting job | fixed |
 | [194](bug-194-nightly-verification-ignores-timeout.md) | The nightly command ignores `--timeout` while it verifies | fixed |
-| [195](bug-195-next-night-ignores-removed-file.md) | The next night exits with 0 although a night lacks a removed prepared file | fixed |
+| [195](bug-195-next-night-ignores-removed-file.md) | The next night exits with 0 although a night lacks a removed prepared file | partly fixed |
 | [196](bug-196-header-recipe-refuses-prepared-night.md) | The header recipe leaves a prepared night refused | fixed |
 | [197](bug-197-sort-leaks-staged-ranges.md) | An interrupted `sort` leaves its ranges if another job publishes first | fixed |
 | [198](bug-198-new-plans-delay-blocked-reason.md) | Each new plan restarts the wait for a blocked_reason | fixed |
@@ -301,10 +301,12 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [201](bug-201-state-format-not-raised.md) | Release 1.2 opens a state that it cannot interpret | fixed |
 | [202](bug-202-one-s3-client-for-each-output.md) | The Python reader creates one S3 client for each output | fixed |
 | [203](bug-203-glob-skips-unfinished-underscore-output.md) | A glob does not name an unfinished output `_x` | fixed |
-| [204](bug-204-generate-refuses-its-partial-output.md) | `generate` refuses its own partial output | fixed |
+| [204](bug-204-generate-refuses-its-partial-output.md) | `generate` refuses its own partial output | open |
 | [205](bug-205-detach-ignores-confirmation.md) | `submit --detach` reports success for a commit of other input | fixed |
 | [206](bug-206-packages-follow-umask.md) | Packages that are built under a strict umask lock other users out | fixed |
 | [207](bug-207-failed-disk-ends-shortage-handling.md) | One worker's failed disk ends the handling of a scratch shortage | fixed |
 | [208](bug-208-read-only-first-scratch-disk.md) | A worker whose first scratch disk is read-only cannot start | fixed |
 | [209](bug-209-no-worker-is-listed-as-lost.md) | No worker is listed as lost if none returns after a restart | fixed |
 | [210](bug-210-verify-applies-exclude-to-named-files.md) | `verify --input` leaves out named files below a directory that the job's `--exclude` matches | open |
+| [211](bug-211-exhausted-disk-is-not-avoided.md) | A scratch disk that gives ENOSPC while it reports free bytes is never avoided | open |
+| [212](bug-212-refused-read-makes-copy-late.md) | One refused read of a skipped copy at the commit gives a permanent warning | open |
