@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: Lines are sorted as misaligned records if they have a binary field or end with a NUL byte, and their sizes are irregular or divide the record size; so are NUL-padded lines whose padding ends at very irregular offsets. Pass `--record-terminator lf`. Conversely, records with the bytes of such lines are refused: padded ones whose last integer is 10 at a constant period, or with line feeds and padding only at variable offsets; pass `--record-terminator none`.
+Known issue: Lines are sorted as misaligned records if they have a binary field or end with a NUL byte, and their sizes are irregular or divide the record size; so are NUL-padded lines whose padding ends at very irregular offsets. Pass `--record-terminator lf`. Conversely, records with the bytes of such lines are refused: padded ones whose last integer is 10 at a constant period, or whose padded field follows a line feed at a variable offset; pass `--record-terminator none`.
 
 Known from the journal (K12), and reproduced by a model on 2b3457f.
 
@@ -32,7 +32,7 @@ Irregular lines, such as a mix of LF and CRLF, are recognized by their padding. 
 
 No rule is right for all remaining files. Irregular lines with a binary field are, byte for byte, also binary records with some bytes of 10. Lines of 50 bytes that end with NUL and a line feed are also records with two big-endian integers of 10.
 
-The model tester "paths3" (find 3) showed that this refused records with three or more line ends at constant offsets. A line feed at one offset of every record now exempts a head; `test_padded_records_with_several_line_ends_at_constant_offsets_are_sorted` failed before. Padding that ends at one offset of every record now exempts it too, since misaligned lines drift. Of that tester's 21 layouts, each with 12 and 2,000 records, three cases are still refused: an array of the bytes 0, 10 and 100, and 12 records with stale bytes after a NUL.
+The model tester "paths3" (find 3) showed that this refused records with three or more line ends at constant offsets. A line feed at one offset of every record now exempts a head; `test_padded_records_with_several_line_ends_at_constant_offsets_are_sorted` failed before. Exempting a head whose padding ends at one offset of every record was tried and undone: the model tester "input5" (find 1) showed that with long records and many fields this happens by chance, and misaligned lines were sorted. `test_misaligned_lines_of_many_padded_fields_are_refused` failed with that rule.
 
 ### What has no fix
 
@@ -51,4 +51,4 @@ A search for 32 line feeds in each binary head, and one more pass over a head of
 
 ## Tests
 
-`tests/integration/test_input_padded_lines.py`: the five cases with misaligned lines got exit status 0 on 1.2; four aligned layouts with line feeds are still sorted. Four cases of valid records failed on the second version. The original script passes. `test_padded_records_of_several_tagged_lines_are_sorted` was refused on 46b7c4b. The three cases of `test_padded_lines_of_irregular_sizes_are_refused` got exit status 0 on 6491d93; `test_records_with_line_feeds_in_a_padded_text_field_are_sorted` is their ordinary case.
+`tests/integration/test_input_padded_lines.py`: the five cases with misaligned lines got exit status 0 on 1.2; four aligned layouts with line feeds are still sorted. Four cases of valid records failed on the second version. The original script passes. `test_padded_records_of_several_tagged_lines_are_sorted` is an expected failure. The three cases of `test_padded_lines_of_irregular_sizes_are_refused` got exit status 0 on 6491d93; `test_records_with_line_feeds_in_a_padded_text_field_are_sorted` is their ordinary case.

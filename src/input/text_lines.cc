@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <numeric>
 #include <set>
 #include <vector>
@@ -156,31 +155,21 @@ bool has_line_feed_at_constant_offset(std::string_view head, uint32_t record_siz
 }
 
 // Returns whether `head` is text whose NUL-padded fields are aligned with its lines instead of its
-// records: they end at far fewer distinct offsets of a line than of a record, and at no offset of
-// every record.
+// records: they end at far fewer distinct offsets of a line than of a record.
 bool has_line_aligned_padding(std::string_view head, uint32_t record_size) {
   if (!is_padded_text(head) || has_line_feed_at_constant_offset(head, record_size)) return false;
-  std::set<size_t> line_offsets;
-  std::map<size_t, size_t> counts_by_record_offset;
+  std::set<size_t> line_offsets, record_offsets;
   size_t line_start = 0, line_count = 0;
   for (size_t offset = 1; offset < head.size(); ++offset) {
     if (head[offset - 1] == 0 && head[offset] != 0) {
       line_offsets.insert(offset - line_start);
-      ++counts_by_record_offset[offset % record_size];
+      record_offsets.insert(offset % record_size);
     } else if (head[offset] == '\n' && !is_beside_nul(head, offset)) {
       line_start = offset + 1;
       ++line_count;
     }
   }
-  const auto is_in_every_record = [&](const auto& entry) {
-    const auto& [offset, count] = entry;
-    // No padding precedes the first record.
-    return count >= kMinRegularLineCount &&
-           count + (offset == 0 ? 1 : 0) >= head.size() / record_size;
-  };
-  return line_count >= kMinRegularLineCount &&
-         2 * line_offsets.size() < counts_by_record_offset.size() &&
-         std::ranges::none_of(counts_by_record_offset, is_in_every_record);
+  return line_count >= kMinRegularLineCount && 2 * line_offsets.size() < record_offsets.size();
 }
 
 std::optional<std::string_view> identify_text_format(const std::vector<std::string_view>& lines) {

@@ -118,16 +118,14 @@ def test_padded_records_with_several_line_ends_at_constant_offsets_are_sorted(tr
     tree.sort(["input"], "output", ["input/a.dat"])
 
 
-def test_padded_records_of_several_tagged_lines_are_sorted(tree):
+def test_misaligned_lines_of_many_padded_fields_are_refused(tree):
     generator = np.random.default_rng(1)
-
-    def make_record(index):
-        lines = [tag.ljust(8, b"\0") + b"x" * generator.integers(1, 25) + b"\n"
-                 for tag in (b"NAME", b"STREET", b"CITY", b"NOTE", b"GATE", b"DEPOT")]
-        return (b"%020d" % index + b"".join(lines)).ljust(256, b"\0")
-
-    content = b"".join(map(make_record, range(20)))
-    tree.storage.write_file("input/a.dat", content)
-    tree.cluster.run_client("submit", "--input", tree.get_url("input"), "--output",
-                            tree.get_url("output"), "--record-size", 256, "--key", "0:20")
-    assert tree.cluster.run_command("read", tree.get_url("output")).stdout == content
+    content = b"".join(
+        b"".join((b"A" * generator.integers(1, 8)).ljust(8, b"\0") for _ in range(12))
+        + b"7" * (8 * generator.integers(1, 3) - 1) + b"\n" for _ in range(1000))
+    tree.storage.write_file("input/a.dat", content[:20 * 4096])
+    result = tree.cluster.run_command(
+        "submit", *tree.cluster.get_coordinator_option(), "--input", tree.get_url("input"),
+        "--output", tree.get_url("output"), "--record-size", 4096, "--key", "0:20",
+        expected_status=2)
+    assert "lines" in result.stderr

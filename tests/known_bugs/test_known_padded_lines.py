@@ -1,5 +1,7 @@
 """An open bug: NUL-padded lines are taken for binary records, or the reverse."""
 
+import numpy as np
+
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 
@@ -46,3 +48,21 @@ def test_padded_lines_of_half_a_record_are_refused(cluster):
     result = tree.submit(tree.create_job(["input"]), expected_status=None)
     with expect_bug():
         assert result.returncode != 0
+
+
+@mark_known_bug(52)
+def test_padded_records_of_several_tagged_lines_are_sorted(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    generator = np.random.default_rng(1)
+
+    def make_record(index):
+        lines = [tag.ljust(8, b"\0") + b"x" * generator.integers(1, 25) + b"\n"
+                 for tag in (b"NAME", b"STREET", b"CITY", b"NOTE", b"GATE", b"DEPOT")]
+        return (b"%020d" % index + b"".join(lines)).ljust(256, b"\0")
+
+    content = b"".join(map(make_record, range(20)))
+    tree.storage.write_file("input/a.dat", content)
+    with expect_bug():
+        cluster.run_client("submit", "--input", tree.get_url("input"), "--output",
+                           tree.get_url("output"), "--record-size", 256, "--key", "0:20")
