@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A copy under another name is sorted beside its original if it changed at both ends, if it grew at its start and the original has under 16 records or was sorted by release 1.2 or earlier, if the original has one record, or if it starts with over 1,024 records of filler or is nearly all filler. So is a copy of a range of an output in `--exclude-sorted` whose size and first record changed. Deliver only the new records, or keep the name so that a late check refuses the file.
+Known issue: A copy under another name is sorted beside its original if it changed at both ends, if it grew at its start and the original has under 16 records or was sorted by release 1.2 or earlier, if the original has one record, or if it starts with over 1,024 records of filler or is nearly all filler. So is a copy of a range of an output in `--exclude-sorted` whose size and first record changed, or whose size changed if it starts with 16 equal records. Deliver only the new records, or keep the name so that a late check refuses the file.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 
@@ -51,3 +51,5 @@ Up to eight more record hashes for each file, and 34 bytes in its map's result. 
 `test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `test_changed_copies_of_a_range_are_refused` got exit status 0 on 46b7c4b. `tests/known_bugs/test_known_duplicates.py` has each remaining case. `tests/integration/test_prepended_copies.py` has growth at the start, for a job, a late job and both readers; before, each sorted or read the records twice. The script of the range copy passes. That of the grown copies fails only for one record.
 
 `test_late_copy_of_exactly_the_last_16_records_is_refused` had exit status 0 before. `test_removal_of_a_refused_late_copy_leaves_no_unfinished_output` is an expected failure of bug 135. Both of its scripts pass.
+
+The model tester "input5" (find 2) showed that a cut or grown copy of a range that starts with filler is still sorted, since only 16 records of a range are digested. No fix was attempted. `test_cut_copy_of_a_range_that_starts_with_filler_is_refused` is an expected failure.

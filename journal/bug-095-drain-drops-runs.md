@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: `drain` still deletes the runs of a prepared, suspended or failed job if no other worker can recompute them at that time, as when it is the last worker, the only other one restarts or lacks its scratch mount, scratch is full or the input is unreadable. Those maps rerun when the job continues. Start the replacement before the drain, and keep it running. A hung map or an absent input mount first delays the drain by up to 5 minutes for each such job, with no `problem`; `cancel` ends that wait.
+Known issue: `drain` still deletes the runs of a prepared, suspended or failed job if no other worker can recompute them at that time, as when it is the last worker, the only other one restarts or lacks its scratch mount, scratch is full, or the input is unreadable, in part or on one host. Those maps rerun when the job continues. Start the replacement before the drain, and keep it running. A hung map or an absent input mount first delays the drain by up to 5 minutes for each such job, with no `problem`; `cancel` ends that wait.
 
 Found by the model tester "history" (find H4), on 2b3457f.
 
@@ -35,3 +35,5 @@ A drain takes as long as those maps. A worker has one active run set, so with su
 All cases of `tests/faults/test_drain_of_stopped_jobs.py` failed before, since the runs were deleted at once. The original script passes. `DrainingWorkerDoesNotCountAsLargeEnoughToDecode` now answers the inventory request of the drain, within the same time.
 
 `test_drain_of_the_last_worker_keeps_the_runs_of_a_prepared_job_for_its_successor` in `tests/known_bugs/test_known_capacity.py` is the expected failure.
+
+The model tester "final5" showed the price of retrying only the first unreadable map: with one deleted file and one worker that lacks the input's mount, 56 of 80 maps were given up instead of 2. Release 1.2 gives up all of them, so the rule stays. This case has no expected failure of its own.

@@ -12,6 +12,8 @@
 #include "input/url_expansion.h"
 #include "output/manifest.h"
 #include "output/record_selection.h"
+#include "output/sources.h"
+#include "storage/url.h"
 
 namespace rangesort::client {
 namespace {
@@ -37,6 +39,14 @@ Status add_directory_urls(const std::string& glob, std::vector<std::string>& url
   return expansion.omissions.get_status();
 }
 
+// Whether `url` has the name and the date of the night of `output_url`, as a backup of it does.
+bool is_named_like_night(const std::string& url, const std::string& output_url) {
+  const std::string date = output::find_last_date(output_url);
+  return !date.empty() && output::find_last_date(url) == date &&
+         storage::get_base_name(get_first_output_url(url)) ==
+             storage::get_base_name(get_first_output_url(output_url));
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> add_series_outputs(const std::string& glob,
@@ -51,7 +61,9 @@ Result<std::vector<std::string>> add_series_outputs(const std::string& glob,
   // Returns the URL without links, or an empty string if the output is irrelevant.
   const auto select_output = [&](const std::string& match_url) -> Result<std::string> {
     RS_ASSIGN_OR_RETURN(std::string url, resolve_url_option("--series", match_url));
-    if (get_first_output_url(url) == get_first_output_url(request.output_url())) return "";
+    if (get_first_output_url(url) == get_first_output_url(request.output_url()) ||
+        is_named_like_night(match_url, request.output_url()))
+      return "";
     const Result<output::Manifest> manifest = output::read_manifest(url);
     if (absl::IsNotFound(manifest.status())) return "";
     RS_RETURN_IF_ERROR(manifest.status());

@@ -407,9 +407,10 @@ class SortedExclusion {
   }
 
   // Whether excluded_outputs_[index] is another night that only holds a skipped file. Its names may
-  // be reused: a file that has stayed in the input is in the skipped_copies of a named night.
+  // be reused: a file that has stayed in the input is in the skipped_copies of a named night,
+  // which only dated nights record.
   bool is_distant_night(size_t index) const {
-    return index >= named_output_count_ &&
+    return is_dated_night_ && index >= named_output_count_ &&
            output::are_different_nights(excluded_outputs_[index].output_url, request_.output_url());
   }
 

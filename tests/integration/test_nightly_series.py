@@ -3,6 +3,7 @@
 import pytest
 
 from support.checker import read_manifest
+from support.inputs import InputTree
 from support.nightly import Nights, convert_input_list_to_release_1_2
 from support.process import wait_until
 
@@ -143,7 +144,8 @@ def test_night_waits_for_any_other_night_of_its_series(cluster, day, is_interrup
 @pytest.mark.all_storages
 @pytest.mark.parametrize("day, suffix, backup_name", [
     (f"2027-03/{DAYS[0]}", "", f"2027-03.bak/{DAYS[0]}"),
-    (DAYS[0], "-late-1", f"{DAYS[0]}-late-1.old")], ids=["month", "late_output"])
+    (DAYS[0], "-late-1", f"{DAYS[0]}-late-1.old"),
+    (f"202703/{DAYS[0]}", "", f"20270315/{DAYS[0]}")], ids=["month", "late_output", "digits"])
 def test_backup_of_a_night_hides_no_file_when_it_is_sorted_again(nights, day, suffix, backup_name):
     sort_new_nights(nights, day)
     nights.deliver_file(day, "late.dat")
@@ -203,3 +205,15 @@ def test_next_night_ignores_a_neighbours_file_that_a_delayed_night_found_removed
     assert "y.dat" in sort_new_nights(nights, DAYS[1], expected_status=4).stderr
     sort_new_nights(nights, DAYS[2])
     nights.check_outputs()
+
+
+def test_late_job_of_a_cumulative_input_refuses_a_corrected_file_of_an_earlier_night(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], DAYS[0], ["in/a.dat"])
+    tree.write_files("in/b.dat")
+    tree.sort(["in"], DAYS[1], ["in/b.dat"], ["--exclude-sorted", tree.get_url(DAYS[0])])
+    tree.write_files("in/a.dat")
+    tree.check_refusal(["in"], "a.dat: has changed", output=f"{DAYS[1]}-late-1",
+                       options=["--exclude-sorted", tree.get_url(DAYS[1])])

@@ -71,6 +71,24 @@ def test_late_copy_that_grew_at_its_start_is_refused(cluster, original):
         assert result.returncode != 0
 
 
+@mark_known_bug(53)
+def test_cut_copy_of_a_range_that_starts_with_filler_is_refused(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("scans", record_count=500)
+    filler = np.full((20, 100), ord(" "), np.uint8)
+    tree.write_records("in/a.dat", np.vstack([tree.records["scans"], filler]))
+    job = tree.sort(["in"], "night", ["in/a.dat"], ["--ranges", 1])
+    content = tree.storage.read_file(f"night/{read_manifest(job)['ranges'][0]['path']}")
+    assert content.startswith(filler.tobytes())
+    tree.storage.write_file("in/b.dat", content[:20_000])
+    options = ["--exclude-sorted", tree.get_url("night")]
+    result = tree.submit(tree.create_job(["in"], "night-late-1", options=options), None)
+    assert result.returncode == 0 or b"--duplicate-files keep" in result.stdout
+    with expect_bug():
+        assert result.returncode != 0
+
+
 @mark_known_bug(13)
 def test_copy_is_sorted_once_a_holder_without_other_files_is_sorted_again(cluster):
     cluster.start(1)

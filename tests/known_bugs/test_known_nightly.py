@@ -217,3 +217,19 @@ def test_deleted_holder_refuses_no_late_file_of_a_linked_night(cluster, storage)
     result = nights.sort_day("2027-03-21", expected_status=(0, 4))
     with expect_bug():
         assert result.returncode == 0
+
+
+@mark_known_bug(184)
+def test_corrected_file_that_refused_a_whole_window_is_not_sorted(cluster, storage):
+    cluster.start(1)
+    nights = Nights(cluster, "--input", storage.get_url("scans/shared"))
+    window = {"RANGESORT_NIGHTLY_WINDOW_DAYS": "1"}
+    records = nights.deliver_file("shared", "x.dat")
+    for day in (DAY, NEXT_DAY, "2027-03-03"):
+        nights.deliver_file(day, "a.dat")
+    nights.sort_day(DAY, **window)
+    storage.write_file("scans/shared/x.dat", records[::-1][1:].tobytes())
+    assert "x.dat: has changed" in nights.sort_day(NEXT_DAY, expected_status=2, **window).stderr
+    nights.sort_day("2027-03-03", expected_status=(2, 4), **window)
+    with expect_bug():
+        assert nights.list_outputs() == [DAY]
