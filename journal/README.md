@@ -89,6 +89,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [depot-files-on-vms](depot-files-on-vms.md): 500 GB of depot files, 10 and 40 TB, and what they changed.
 - [projection](projection.md): the cost model for 40 and 400 TB. Its separate plan above 8.6 TB is **replaced** by one planner.
 - [cost-of-fixes](cost-of-fixes.md): the fixes since release 1.2, timed against it.
+- [release-1.3](release-1.3.md): the checks of that release, and the leads that remain.
+- [promises-1.3](promises-1.3.md): each promise, how it was checked, and the result.
 - [contradictions](contradictions.md): statements of the manual of 1.2 that contradicted each other.
 - [measurements-1.1](measurements-1.1.md): the full tables up to release 1.1.
 

@@ -50,3 +50,25 @@ The same method and machine, but against 6491d93 instead of release 1.2. The new
 | One such job on MinIO | 0.29, 0.29, 0.30 | 0.27, 0.29, 0.29 | Within the noise |
 
 The six further requests of each S3 commit (bug 39) do not show on loopback. The runs of the POSIX nights were stopped by their time limit, and gave no figures. With 10,000 files in an undated input, one fourth night on an overloaded machine took 17 s instead of 7 s, which was probably the recording of those files (bug 184).
+
+## Release 1.3
+
+The same method and machine, with 1.2 and 0bd4856. The files on disk were written just before their first runs, so those runs may include the second read, as may all runs of the first row.
+
+| Workload | 1.2 | 1.3 | Ratio of medians |
+|---|---|---|---|
+| `sort` of 4 GB that are on disk | 5.73, 3.29, 3.47 | 7.39, 5.25, 6.01 | 1.73 |
+| The same, just after the input was copied | 3.50, 3.85, 3.77 | 8.41, 8.50, 8.54 | 2.25 |
+| The same from tmpfs, over a minute old (bug 50) | 4.91, 3.40, 3.65 | 5.54, 5.63, 5.64 | 1.54 |
+| `sort` of 100,000 files | 4.86, 5.00, 5.06 | 7.57, 7.35, 6.87 | 1.47 |
+| Fourth nightly command | 5.47, 5.38, 5.21 | 8.29, 8.25, 8.20 | 1.53 |
+| Its repeat | 4.65, 4.46, 4.51 | 7.37, 6.84, 6.42 | 1.52 |
+| Its repeat after `chmod -R` | 8.03, 7.35, 7.23 | 11.36, 10.69, 11.19 | 1.52 |
+| Merge of those four nights | 4.45, 3.88, 3.69 | 8.43, 8.04, 7.44 | 2.07 |
+| `read --key` of their glob | 0.28, 0.29, 0.29 | 0.34, 0.27, 0.32 | Within the noise |
+| Fourth nightly command with 10,000 files in an undated input (bug 184) | 1.91, 1.95, 1.87 | 8.17, 8.54, 8.10 | 4.28 |
+| Fourth nightly command on MinIO | 1.35, 1.32, 1.32 | 3.39, 3.44, 3.38 | 2.57 |
+| One such job on MinIO | 0.31, 0.26, 0.27 | 0.33, 0.33, 0.34 | 1.22 |
+| `read` of 200 outputs of 100 KB on MinIO | 0.38, 0.35, 0.38 | 0.45, 0.42, 0.45 | 1.18 |
+
+No single fix was timed. The outputs of the last row are too small to show the smaller requests of bug 80. Nothing was timed on VMs, so the four hours for 40 TB rest on the figures of 1.2 and on the projection.
