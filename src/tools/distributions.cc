@@ -10,6 +10,7 @@
 #include <string>
 
 #include "tools/scan_event.h"
+#include "tools/scan_payloads.h"
 
 namespace rangesort::tools {
 namespace {
@@ -210,6 +211,12 @@ void write_event(const ScanModel& model, uint64_t index, std::byte* record) {
   write_scan_event(make_event(model, index), record);
 }
 
+// Each file is that of one depot.
+template <void write_depot_event(const ScanEvent&, uint32_t, std::byte*)>
+void write_depot_scan(const ScanModel& model, uint64_t index, std::byte* record) {
+  write_depot_event(make_daily_depot_scan(model, index), model.get_file_index(), record);
+}
+
 void write_failed_read(const ScanModel& model, uint64_t index, std::byte* record) {
   constexpr std::array<char, 4> kFillers = {' ', ' ', '0', '\0'};
   write_scan_event(model.make_scan(index), record);
@@ -369,6 +376,10 @@ constexpr Distribution kDistributions[] = {
     {"giant-shipper", "one shipper has 85% of the parcels", kFillScans<make_giant_shipper_scan>},
     {"depot-files", "files of 5 MB to 1.2 GB that each cover the day; ids increase with time",
      kFillScans<make_daily_depot_scan>, FileLayout::kUneven},
+    {"telemetry-files", "depot files whose payload is binary measurements",
+     fill_with<write_depot_scan<write_telemetry_event>>, FileLayout::kUneven},
+    {"message-files", "depot files whose payload is text fields of varying length",
+     fill_with<write_depot_scan<write_message_event>>, FileLayout::kUneven},
     {"hourly-depot-files", "depot files that each cover one hour, in 24 directories",
      kFillScans<make_hourly_depot_scan>, FileLayout::kUnevenHourly},
     {"counter-ids", "files of 2.5 GB that compress 50-fold; uneven id prefixes and one hot key",

@@ -81,6 +81,21 @@ TEST(DistributionTest, SortedAndReversedAreInKeyOrder) {
   EXPECT_FALSE(std::ranges::is_sorted(generate_prefixes("scan-events", kScanKeySize)));
 }
 
+TEST(DistributionTest, DepotPayloadsDifferOnlyAfterTheKey) {
+  for (const std::string_view name : {"telemetry-files", "message-files"}) {
+    SCOPED_TRACE(name);
+    EXPECT_TRUE(generate_prefixes(name, kScanKeySize) ==
+                generate_prefixes("depot-files", kScanKeySize));
+  }
+  for (const std::string& record : generate_prefixes("telemetry-files", kScanEventSize)) {
+    ASSERT_EQ(record.substr(84, 3), "GBP");
+    ASSERT_EQ(record.substr(89), std::string(11, '\0'));
+  }
+  for (const std::string& record : generate_prefixes("message-files", kScanEventSize)) {
+    ASSERT_EQ(std::ranges::count(record.substr(kScanKeySize), '|'), 5) << record;
+  }
+}
+
 using GeneratorTest = output::DatasetTest;
 
 TEST_F(GeneratorTest, RewritesAFileThatTheStoreLosesAndFailsIfItKeepsLosingIt) {

@@ -14,7 +14,7 @@ DISTRIBUTIONS = [
     "scan-events", "uniform", "zipf", "hot-parcel", "hot-key", "single-key", "sorted", "reversed",
     "clustered", "long-prefix", "duplicates", "small-files", "tiny-records", "large-records",
     "mixed-keys", "failed-reads", "replayed-batch", "reset-clock", "giant-shipper",
-    "depot-files", "hourly-depot-files", "counter-ids"]
+    "depot-files", "telemetry-files", "message-files", "hourly-depot-files", "counter-ids"]
 RSS_LIMIT_BYTES = (16 + 32) * 2**20
 
 
