@@ -33,10 +33,10 @@ from cluster.host_group import HostGroup
 from cluster.job import measure_job
 from cluster.report import compute_figures, format_values, print_job
 from cluster.services import TEMPORARY_PREFIX, Services
-from cluster.store import Store, compute_floor_seconds
-from cluster.usage import Counters
+from cluster.store import Store, compute_floor_seconds, compute_transfer_seconds
 from figures import Figures, print_table
 from machine import run_command
+from time_profile import Counters
 from workloads import parse_size
 
 
@@ -197,15 +197,18 @@ class Benchmark:
         else:
             job["figures"] = compute_figures(job, usage,
                                              sum(self._compute_floor_seconds(case_name).values()))
+            job["figures"]["transfer_seconds"] = compute_transfer_seconds(
+                self._rates, len(self._group.hosts), job["status"])
             self.results.setdefault(case_name, {}).setdefault(name, []).append(job["figures"])
-            print_job(f"{case_name} {name}", job, usage, job["figures"])
-            self._print_step(f"verified in {job['verify_seconds']:.0f} s" if "verification" in job
-                             else "not verified")
         if self._options.json:
             with open(self._options.json, "a") as file:
                 print(json.dumps({"case": case_name, "name": name, "options": vars(self._options),
                                   **job, "floor_rates": self._rates, "usage": usage}, default=str),
                       file=file)
+        if "error" not in job:
+            print_job(f"{case_name} {name}", job, usage, job["figures"])
+            self._print_step(f"verified in {job['verify_seconds']:.0f} s" if "verification" in job
+                             else "not verified")
 
 
 def main() -> None:

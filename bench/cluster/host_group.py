@@ -56,8 +56,11 @@ class HostGroup:
         self.local_ip_address: str = next(iter(self._links.values())).connection.getsockname()[0]
         self.wait_for_all()
 
-    def gather_values(self, value: Any) -> list[Any]:
-        """Waits for every host that is not lost, and returns their values in host order."""
+    def gather_values(self, value: Any, is_shared: bool = True) -> list[Any]:
+        """Waits for every host that is not lost, and returns their values in host order.
+
+        Unless `is_shared`, the other hosts than host 0 get an empty list.
+        """
         if self.index != 0:
             self._links[0].send_value(value)
             return list(self._links[0].receive_value())
@@ -73,7 +76,7 @@ class HostGroup:
                 del self._links[index]
         for link in self._links.values():
             with contextlib.suppress(OSError):  # The next receive reports it.
-                link.send_value(values)
+                link.send_value(values if is_shared else [])
         return values
 
     def share_first_value(self, value: Any) -> Any:

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import datetime
 import itertools
+import os
 import time
 from typing import Any
 
@@ -13,8 +14,9 @@ from cluster.faults import Fault, FaultInjector, select_host_faults
 from cluster.host_group import HostGroup
 from cluster.services import Services
 from cluster.store import Store
-from cluster.usage import Counters, UsageRecorder, call_periodically
+from cluster.usage import UsageRecorder, call_periodically, measure_core_speed
 from local_cluster import PHASES
+from time_profile import Counters
 
 HOURS_PER_DAY = 24
 
@@ -64,7 +66,7 @@ def submit_job(services: Services, arguments: list[object], job: dict[str, Any])
     events = services.call_client("events", status["job_id"])["events"]
     job.update(events=events, phases=compute_phase_intervals(job),
                coordinator_figures=observer.compute_figures(status["job_id"]),
-               timeline=observer.timeline,
+               timeline=observer.timeline, workers=workers,
                peak_rss_bytes=max(worker["peak_rss_bytes"] for worker in workers),
                event_counts=collections.Counter(event["type"] for event in events))
 
@@ -114,6 +116,14 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
                                  for phase, interval in phases.items()})
     job["busy_cpu_fractions"] = group.gather_values(recorder.list_busy_cpu_fractions(
         max((end_seconds for _, end_seconds in phases.values()), default=0)))
+    job["hosts"] = group.gather_values(
+        {"name": group.hosts[group.index], "address": group.local_ip_address,
+         "core_count": os.cpu_count(), "speed": measure_core_speed(), "samples": recorder.samples},
+        is_shared=False)
+    for host in job["hosts"]:
+        host["worker_ids"] = [
+            worker["worker_id"] for worker in job.get("workers", [])
+            if worker["address"].rpartition(":")[0] in (host["name"], host["address"])]
     fault_times = list(itertools.chain(
         *group.gather_values([injector.start_unix_seconds for injector in injectors])))
     if None in fault_times:

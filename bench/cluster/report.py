@@ -2,8 +2,8 @@
 
 from typing import Any
 
-from cluster.usage import Counters
 from figures import Figures, print_rows
+from time_profile import Counters, print_time_profile
 from workloads import GB, MIB
 
 MB = 10**6
@@ -87,7 +87,6 @@ def format_values(values: dict[str, float]) -> str:
 def print_job(name: str, job: dict[str, Any], usage: dict[str, list[Counters]],
               figures: Figures) -> None:
     print(f"\n{name}: {format_values(figures)}")
-    print("task seconds:", format_values(job["status"]["activity_seconds"]))
     print("events:", format_values(job["event_counts"]))
     print("CPU% by second:", *(f"{100 * sum(fractions) / len(fractions):.0f}"
                                for fractions in zip(*job["busy_cpu_fractions"])))
@@ -95,3 +94,4 @@ def print_job(name: str, job: dict[str, Any], usage: dict[str, list[Counters]],
             if hosts[0]["seconds"] > 0}
     print_rows([["phase", *summarize_usage(usage["reduce"])],
                 *([phase, *row.values()] for phase, row in rows.items())])
+    print_time_profile(job)

@@ -7,6 +7,7 @@ import statistics
 import time
 from collections.abc import Container
 from pathlib import Path
+from typing import Any
 
 from cluster.host_group import HostGroup
 from machine import run_command
@@ -80,3 +81,13 @@ def compute_floor_seconds(rates: dict[str, float], host_count: int, input_bytes:
     """Returns the times to GET the input, exchange the stored runs and PUT the output."""
     sizes = {"get": input_bytes, "exchange": shuffle_bytes, "put": input_bytes}
     return {action: size / (rates[action] * 1e6 * host_count) for action, size in sizes.items()}
+
+
+def compute_transfer_seconds(rates: dict[str, float], host_count: int,
+                             status: dict[str, Any]) -> float:
+    """Returns the time to move the bytes that this job stored, with one read of its output."""
+    input_bytes, output_bytes = (status.get(f"stored_{name}_bytes") or status["input_bytes"]
+                                 for name in ("input", "output"))
+    sizes = {"get": input_bytes + output_bytes, "exchange": status["shuffle_bytes"],
+             "put": output_bytes}
+    return float(sum(size / (rates[action] * 1e6 * host_count) for action, size in sizes.items()))

@@ -1,6 +1,5 @@
 """Samples of one host's CPU, network and disk counters, and their increase in each phase."""
 
-import bisect
 import contextlib
 import fcntl
 import os
@@ -9,12 +8,13 @@ import socket
 import struct
 import threading
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from cluster.worker_cgroups import WorkerCgroups, find_disk
+from time_profile import Counters, compute_increase
 
-Counters = dict[str, float]
 # Resolves phases of a second, for about 0.5% of a core.
 SAMPLE_INTERVAL_SECONDS = 0.2
 SECTOR_BYTES = 512
@@ -50,36 +50,56 @@ def call_periodically(function: Callable[[], None],
         thread.join()
 
 
+def read_cpu_counters() -> Counters:
+    """Returns the totals of all cores of this host."""
+    user, nice, system, idle, iowait, irq, softirq, steal = map(
+        int, Path("/proc/stat").read_text().split(maxsplit=9)[1:9])
+    busy_ticks = user + nice + system + irq + softirq + steal
+    return {"available_cpu_seconds": (busy_ticks + idle + iowait) / TICKS_PER_SECOND,
+            "busy_cpu_seconds": busy_ticks / TICKS_PER_SECOND,
+            "stolen_cpu_seconds": steal / TICKS_PER_SECOND,
+            "disk_wait_seconds": iowait / TICKS_PER_SECOND}
+
+
+def read_process_cpu_seconds(process_id: int) -> float:
+    """A killed process stays readable until it is reaped."""
+    fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+
+
+def measure_core_speed() -> float:
+    """Returns the bytes that one core compresses in a second, to compare hosts."""
+    data = b"".join(b"%d " % (index * index) for index in range(200_000))
+    start_seconds = time.thread_time()
+    zlib.compress(data, 1)
+    return len(data) / (time.thread_time() - start_seconds)
+
+
 class UsageRecorder:
     """Times are in seconds since its creation."""
 
     def __init__(self, cgroups: WorkerCgroups, store_process_id: int, directory: Path,
                  ip_address: str) -> None:
         self._cgroups = cgroups
-        self._store_stat_path = Path(f"/proc/{store_process_id}/stat")
+        self._store_process_id = store_process_id
         self._disk_stat_path = find_disk(directory) / "stat"
         self._interface = find_interface(ip_address)
         self._start_seconds = time.monotonic()
-        self._samples: list[Counters] = []
+        self.samples: list[Counters] = []
         self.add_sample()
 
     def add_sample(self) -> None:
-        user, nice, system, idle, iowait, irq, softirq, steal = map(
-            int, Path("/proc/stat").read_text().split(maxsplit=9)[1:9])
-        busy_ticks = user + nice + system + irq + softirq + steal
-        store_ticks = sum(map(int, self._store_stat_path.read_text().split()[13:15]))
         disk = self._disk_stat_path.read_text().split()
         network = re.split(rf"\s{re.escape(self._interface)}:",
                            Path("/proc/net/dev").read_text())[1].split()
         read_count, read_bytes = self._cgroups.read_disk_reads()
         seconds = time.monotonic() - self._start_seconds
-        previous = self._samples[-1] if self._samples else {"seconds": 0, "cache_byte_seconds": 0}
-        self._samples.append({
+        previous = self.samples[-1] if self.samples else {"seconds": 0, "cache_byte_seconds": 0}
+        self.samples.append({
             "seconds": seconds,
-            "available_cpu_seconds": (busy_ticks + idle + iowait) / TICKS_PER_SECOND,
-            "busy_cpu_seconds": busy_ticks / TICKS_PER_SECOND,
+            **read_cpu_counters(),
             "worker_cpu_seconds": self._cgroups.read_cpu_seconds(),
-            "store_cpu_seconds": store_ticks / TICKS_PER_SECOND,
+            "store_cpu_seconds": read_process_cpu_seconds(self._store_process_id),
             "received_bytes": int(network[0]),
             "sent_bytes": int(network[8]),
             "disk_read_bytes": int(disk[2]) * SECTOR_BYTES,
@@ -93,8 +113,8 @@ class UsageRecorder:
                 seconds - previous["seconds"]) * self._cgroups.read_page_cache_bytes()})
 
     def compute_increase(self, start_seconds: float, end_seconds: float) -> Counters:
-        start, end = self._interpolate_sample(start_seconds), self._interpolate_sample(end_seconds)
-        return {name: round(end[name] - start[name], 3) for name in start}
+        return {name: round(value, 3) for name, value
+                in compute_increase(self.samples, start_seconds, end_seconds).items()}
 
     def list_busy_cpu_fractions(self, end_seconds: float) -> list[float]:
         """Returns one fraction for each whole second."""
@@ -102,10 +122,3 @@ class UsageRecorder:
                      for second in range(int(end_seconds))]
         return [round(increase["busy_cpu_seconds"] / increase["available_cpu_seconds"], 2)
                 for increase in increases]
-
-    def _interpolate_sample(self, seconds: float) -> Counters:
-        index = bisect.bisect(self._samples, seconds, 1, len(self._samples) - 1,
-                              key=lambda sample: sample["seconds"])
-        before, after = self._samples[index - 1:index + 1]
-        weight = (seconds - before["seconds"]) / (after["seconds"] - before["seconds"])
-        return {name: before[name] + weight * (after[name] - before[name]) for name in before}
