@@ -4,7 +4,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "base/status.h"
 
@@ -28,6 +31,16 @@ class Decoder {
 
   // The workspace that the frames so far have needed.
   virtual uint64_t get_required_bytes() const { return 0; }
+
+  // A restart point is the start of a deflate block, or a boundary between zstd frames. While
+  // `stops` is true, decode also stops at each.
+  virtual void set_stops_at_restart_points(bool /*stops*/) {}
+
+  // Returns all that a new decoder needs for the rest of the input, if this is a restart point.
+  virtual std::optional<std::string> save_state() const = 0;
+
+  // Takes the result of save_state before any input. Returns kDataLoss if it is invalid.
+  virtual Status restore_state(std::string_view state) = 0;
 };
 
 // zlib takes about 40 KiB from the heap.

@@ -67,6 +67,12 @@ class ZstdDecoder final : public Decoder {
     return absl::DataLossError("the frame that the last header of pzstd announces is missing");
   }
 
+  // No frame depends on an earlier one.
+  std::optional<std::string> save_state() const override {
+    return is_at_boundary() ? std::optional<std::string>("") : std::nullopt;
+  }
+  Status restore_state(std::string_view /*state*/) override { return {}; }
+
  private:
   enum class State : uint8_t { kBoundary, kHeader, kBody };
 

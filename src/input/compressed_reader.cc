@@ -35,6 +35,7 @@ Status CompressedReader::locate_extents() {
   std::vector<std::pair<int, int>> groups;  // Adjacent extents of one file.
   for (int index = 0; index < extents_.size(); ++index) {
     const proto::Extent& extent = extents_[index];
+    if (try_locate_checkpoint(index)) continue;
     locations_[index].expected_end_offset = estimate_end_offset(extent);
     const bool needs_table =
         extent.file().compression() == proto::COMPRESSION_ZSTD &&
@@ -66,6 +67,41 @@ Status CompressedReader::locate_extents() {
   }
   prefetcher_.emplace(std::move(requests), buffer);
   return {};
+}
+
+bool CompressedReader::try_locate_checkpoint(int extent_index) {
+  const proto::Extent& extent = extents_[extent_index];
+  const proto::InputFile& file = extent.file();
+  std::optional<RestartPoint> point = decode_checkpoint(file, extent.checkpoint());
+  const uint64_t begin_offset = file.header_bytes() + extent.offset_bytes();
+  if (!point || extent.offset_bytes() == 0 || point->start.position.content_offset > begin_offset) {
+    return false;
+  }
+  const auto [compressed_offset, content_offset] = point->start.position;
+  // The ratio of the content before the checkpoint is known.
+  const double ratio = static_cast<double>(compressed_offset) /
+                       static_cast<double>(std::max<uint64_t>(content_offset, 1));
+  const double stored_bytes =
+      kEstimateFactor * ratio *
+      static_cast<double>(begin_offset + extent.size_bytes() - content_offset);
+  const uint64_t end_offset =
+      compressed_offset + static_cast<uint64_t>(stored_bytes) + kEstimateMarginBytes;
+  locations_[extent_index] = {
+      .start = point->start,
+      .decoder_state = std::move(point->decoder_state),
+      .last_frame_start = point->start,
+      .expected_end_offset =
+          std::min(extent.size_bytes() == 0 ? UINT64_MAX : end_offset, file.compressed_bytes())};
+  return true;
+}
+
+void CompressedReader::report_checkpoint(int extent_index, const RestartPoint& point) const {
+  const proto::InputFile& file = extents_[extent_index].file();
+  const uint64_t content_offset = point.start.position.content_offset;
+  if (content_offset <= file.header_bytes()) return;
+  add_checkpoint_(extent_index,
+                  {round_up(content_offset - file.header_bytes(), options_.format.record_size),
+                   encode_checkpoint(file, point)});
 }
 
 Status CompressedReader::locate_frames(int begin_index, int end_index) {
@@ -138,6 +174,14 @@ Status CompressedReader::open_extent(int extent_index, HashChecker* hash_checker
     has_other_checksums_ = listed.digest && listed.digest != end.digest;
   });
   stream_->set_hash_checker(hash_checker);
+  if (!location_->decoder_state.empty()) {
+    RS_RETURN_IF_ERROR(stream_->restore_decoder_state(location_->decoder_state));
+  }
+  if (options_.checkpoint_interval_bytes > 0) {
+    stream_->set_restart_callback(
+        options_.checkpoint_interval_bytes,
+        std::bind_front(&CompressedReader::report_checkpoint, this, extent_index));
+  }
 
   if (options_.checks_headers && file_.header_bytes() > 0 && extent.offset_bytes() == 0) {
     RS_ASSIGN_OR_RETURN(const std::string_view head, stream_->peek_content(kSignatureBytes));

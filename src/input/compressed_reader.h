@@ -3,7 +3,7 @@
 // An extent of a seekable file starts at the frame that its seek table lists for it. An extent that
 // ends within such a file confirms that a frame starts exactly where the table lists the one for
 // its end, and the table's checksums up to there. So the contiguous extents of a file read its true
-// content, or one of them fails.
+// content, or one of them fails. An extent with a checkpoint starts there, and confirms no table.
 #pragma once
 
 #include <cstddef>
@@ -24,9 +24,15 @@ namespace rangesort::input {
 // Errors are those of ContentStream, and concern the open extent.
 class CompressedReader {
  public:
-  // The arguments must outlive this object.
-  CompressedReader(const storage::ExtentList& extents, const ReadOptions& options)
-      : extents_(extents), options_(options), locations_(extents.size()) {}
+  using CheckpointCallback = std::function<void(int extent_index, Checkpoint)>;
+
+  // The arguments must outlive this object. See ReadCallbacks for `add_checkpoint`.
+  CompressedReader(const storage::ExtentList& extents, const ReadOptions& options,
+                   const CheckpointCallback& add_checkpoint)
+      : extents_(extents),
+        options_(options),
+        add_checkpoint_(add_checkpoint),
+        locations_(extents.size()) {}
 
   // Reads the seek tables that the extents need. Call it first. Only an outage is an error.
   Status locate_extents();
@@ -54,15 +60,19 @@ class CompressedReader {
   struct Location {
     Status status;
     FrameBoundary start;
+    std::string decoder_state;       // At `start`.
     FrameBoundary last_frame_start;  // That of the frame in which the next extent starts.
     uint64_t expected_end_offset = 0;
   };
 
+  bool try_locate_checkpoint(int extent_index);
+  void report_checkpoint(int extent_index, const RestartPoint& point) const;
   Status locate_frames(int begin_index, int end_index);
   Status check_end();
 
   const storage::ExtentList& extents_;
   const ReadOptions& options_;
+  const CheckpointCallback& add_checkpoint_;
   std::vector<Location> locations_;  // By extent.
   std::vector<std::byte> heap_buffer_;
   std::optional<Prefetcher> prefetcher_;

@@ -12,6 +12,7 @@ namespace rangesort::input {
 namespace {
 
 constexpr size_t kMagicBytes = 4;
+constexpr std::string_view kGzipSignature = "\x1f\x8b";
 // Holds the first zstd block, and so usually all that read_content needs.
 constexpr uint64_t kHeadBufferBytes = 132 * kKiB;
 // Bounds the time between progress reports, and stays in the L2 cache.
@@ -22,7 +23,7 @@ proto::Compression identify_frame(std::string_view start) {
   const auto matches = [](std::string_view bytes, std::string_view signature) {
     return signature.starts_with(bytes.substr(0, signature.size()));
   };
-  if (matches(start, "\x1f\x8b")) return proto::COMPRESSION_GZIP;
+  if (matches(start, kGzipSignature)) return proto::COMPRESSION_GZIP;
   const bool is_skippable = (start[0] & 0xf0) == 0x50 && matches(start.substr(1), "\x2a\x4d\x18");
   return is_skippable || matches(start, "\x28\xb5\x2f\xfd") ? proto::COMPRESSION_ZSTD
                                                             : proto::COMPRESSION_NONE;
@@ -46,6 +47,20 @@ ContentStream::ContentStream(const proto::InputFile& file, const FrameBoundary& 
       position_(start.position),
       frame_offset_(start.position.compressed_offset),
       frame_checksums_(start.digest.value_or(0)) {}
+
+Status ContentStream::restore_decoder_state(std::string_view state) {
+  frame_start_ = kGzipSignature;  // No other format has a state.
+  frame_start_.resize(kMagicBytes);
+  const Status status = decoder_->restore_state(state);
+  return status.ok() ? status : report_decoder_error(status);
+}
+
+void ContentStream::set_restart_callback(uint64_t interval_bytes,
+                                         std::function<void(const RestartPoint&)> callback) {
+  on_restart_point_ = std::move(callback);
+  restart_interval_bytes_ = interval_bytes;
+  next_restart_offset_ = position_.content_offset + interval_bytes;
+}
 
 Result<size_t> ContentStream::read_content(std::span<std::byte> buffer) {
   const size_t peeked_bytes =
@@ -105,6 +120,7 @@ Result<size_t> ContentStream::decode_content(std::span<std::byte> buffer) {
     }
     const size_t input_bytes = input.size();
     const size_t output_bytes = output.size();
+    decoder_->set_stops_at_restart_points(position_.content_offset >= next_restart_offset_);
     if (const Status status = decoder_->decode(input, output); !status.ok()) {
       return report_decoder_error(status);
     }
@@ -122,6 +138,7 @@ Result<size_t> ContentStream::decode_content(std::span<std::byte> buffer) {
     } else if (input_bytes == 0 && output.size() == output_bytes) {
       return report_truncation();
     }
+    if (position_.content_offset >= next_restart_offset_) report_restart_point();
   }
   return buffer.size() - output.size();
 }
@@ -134,6 +151,13 @@ Status ContentStream::end_frame() {
   frame_start_.clear();
   if (on_frame_end_) on_frame_end_({position_, frame_checksums_.get_digest()});
   return {};
+}
+
+void ContentStream::report_restart_point() {
+  std::optional<std::string> state = decoder_->save_state();
+  if (!state) return;
+  next_restart_offset_ = position_.content_offset + restart_interval_bytes_;
+  on_restart_point_({{position_, frame_checksums_.get_digest()}, *std::move(state)});
 }
 
 Status ContentStream::report_decoder_error(const Status& error) const {

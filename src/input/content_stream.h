@@ -15,24 +15,12 @@
 #include "base/status.h"
 #include "compression/decoder.h"
 #include "compression/frame_checksums.h"
+#include "input/checkpoint.h"
 #include "input/hash_checker.h"
 #include "input/prefetcher.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::input {
-
-struct StreamPosition {
-  uint64_t compressed_offset = 0;
-  uint64_t content_offset = 0;
-
-  bool operator==(const StreamPosition&) const = default;
-};
-
-struct FrameBoundary {
-  StreamPosition position;
-  // Of the frames before it; see compression/frame_checksums.h. A seek table may not give it.
-  std::optional<uint64_t> digest;
-};
 
 class ContentStream {
  public:
@@ -40,6 +28,9 @@ class ContentStream {
   // arguments must outlive this object.
   ContentStream(const proto::InputFile& file, const FrameBoundary& start, Prefetcher& prefetcher,
                 size_t request_index, std::span<std::byte> workspace);
+
+  // Continues a frame, from the RestartPoint that `start` is of. Call it first.
+  Status restore_decoder_state(std::string_view state);
 
   // Fills `buffer`, unless the file ends first, and returns the number of bytes written. Errors are
   // those of input_errors.h and of storage.
@@ -56,6 +47,9 @@ class ContentStream {
   void set_frame_callback(std::function<void(const FrameBoundary&)> callback) {
     on_frame_end_ = std::move(callback);
   }
+  // `callback` gets the first restart point after each `interval_bytes` of content.
+  void set_restart_callback(uint64_t interval_bytes,
+                            std::function<void(const RestartPoint&)> callback);
   // Unless it is null, `checker` gets the stored bytes as they are decoded.
   void set_hash_checker(HashChecker* checker) { hash_checker_ = checker; }
   // Includes what peek_content has returned, and up to the size of the trailer beyond that.
@@ -64,6 +58,7 @@ class ContentStream {
  private:
   Result<size_t> decode_content(std::span<std::byte> buffer);
   Status end_frame();
+  void report_restart_point();
   Status report_decoder_error(const Status& error) const;
   Status report_truncation() const;
 
@@ -77,6 +72,9 @@ class ContentStream {
   std::string frame_start_;           // The first bytes there.
   std::string peeked_content_;
   std::function<void(const FrameBoundary&)> on_frame_end_;
+  std::function<void(const RestartPoint&)> on_restart_point_;
+  uint64_t restart_interval_bytes_ = 0;
+  uint64_t next_restart_offset_ = UINT64_MAX;  // In the content.
   compression::FrameChecksums frame_checksums_;
   HashChecker* hash_checker_ = nullptr;
 };

@@ -32,6 +32,9 @@ struct ReadCallbacks {
       end_extent;
   // Optional. Gets the fraction of the stored bytes that is read, on one thread at a time.
   std::function<Status(double fraction)> set_progress;
+  // Required by ReadOptions::checkpoint_interval_bytes. Gets the checkpoints of compressed extents
+  // in order, before the records at their offsets. One may be at or after the end of its extent.
+  std::function<void(int extent_index, Checkpoint)> add_checkpoint;
 };
 
 // A method fails, and the reader must not be used further, after an error of end_extent, a
@@ -44,7 +47,7 @@ class InputReader {
       : extents_(extents),
         options_(options),
         callbacks_(std::move(callbacks)),
-        compressed_(extents_, options_) {}
+        compressed_(extents_, options_, callbacks_.add_checkpoint) {}
 
   // Goes to the first record. Call it first.
   Status open_extents();

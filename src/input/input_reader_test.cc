@@ -19,6 +19,7 @@ constexpr size_t kFrameBytes = 10'007;  // Ends frames within records.
 struct ExtentResult {
   std::string records;
   Status status = absl::UnknownError("the extent has not ended");
+  std::vector<Checkpoint> checkpoints;
 };
 
 class InputReaderTest : public testing::Test {
@@ -41,9 +42,12 @@ class InputReaderTest : public testing::Test {
       fractions_.push_back(fraction);
       return on_progress_ ? on_progress_() : Status();
     };
+    const auto add_checkpoint = [&](int index, Checkpoint checkpoint) {
+      results[index].checkpoints.push_back(std::move(checkpoint));
+    };
     std::vector<std::byte> stored_buffer(40'000);
     options_.memory.buffer = stored_buffer;
-    InputReader reader(extents, options_, {add_records, end_extent, set_progress});
+    InputReader reader(extents, options_, {add_records, end_extent, set_progress, add_checkpoint});
     std::vector<std::byte> buffer(buffer_record_count * kTestRecordSize);
     reader_status_ = reader.read_all_records(buffer);
     return results;
@@ -153,6 +157,59 @@ TEST_F(InputReaderTest, PartOfASeekableFileReadsNoEarlierFrame) {
       read_extents({storage::make_extent(files_.write_file("a.zst", bytes), 150'000, 0)}).front();
   EXPECT_EQ(part.status, Status());
   EXPECT_TRUE(part.records == records_.substr(150'000));
+}
+
+TEST_F(InputReaderTest, ExtentWithACheckpointReadsNoEarlierByte) {
+  const std::string records = make_test_records(40'000);
+  const std::string content = "header" + records + "end";
+  options_.checkpoint_interval_bytes = 300'000;
+  for (const auto& [name, bytes] : std::vector<std::pair<std::string, std::string>>{
+           {"a.gz", compress_gzip(content)},
+           {"b.gz",
+            compress_gzip(content.substr(0, 999'999)) + compress_gzip(content.substr(999'999))},
+           {"c.zst", compress_seekable(content, kFrameBytes)}}) {
+    const std::vector<Checkpoint> checkpoints =
+        read_extents({make_whole_extent(files_.write_file(name, bytes, 6, 3))}).front().checkpoints;
+    ASSERT_GT(checkpoints.size(), 6U) << name;
+    const proto::InputFile file = files_.write_file(name, "damage" + bytes.substr(6), 6, 3);
+    for (const Checkpoint& checkpoint : checkpoints) {
+      for (const auto& [distance_bytes, size_bytes] : {std::pair(0, 0), {0, 100}, {700, 500'000}}) {
+        proto::Extent extent =
+            storage::make_extent(file, checkpoint.offset_bytes + distance_bytes, size_bytes);
+        extent.set_checkpoint(checkpoint.data);
+        const ExtentResult part = read_extents({extent}).front();
+        ASSERT_EQ(part.status, Status()) << name;
+        EXPECT_TRUE(part.records == records.substr(std::min(extent.offset_bytes(), records.size()),
+                                                   size_bytes == 0 ? SIZE_MAX : size_bytes));
+      }
+    }
+  }
+}
+
+TEST_F(InputReaderTest, IgnoresADamagedOrUnsuitableCheckpoint) {
+  const std::string records = make_test_records(10'000);
+  const proto::InputFile file = files_.write_file("a.gz", compress_gzip(records));
+  const std::string other_records = make_test_records(10'000, 26, 2);
+  const proto::InputFile other_file = files_.write_file("b.gz", compress_gzip(other_records));
+  options_.checkpoint_interval_bytes = 1;
+  const Checkpoint checkpoint = read_extents({make_whole_extent(file)}).front().checkpoints.at(0);
+  const auto read_record = [&](const proto::InputFile& source, uint64_t offset,
+                               const std::string& data) {
+    proto::Extent extent = storage::make_extent(source, offset, kTestRecordSize);
+    extent.set_checkpoint(data);
+    return read_extents({extent}).front().records;
+  };
+  const uint64_t offset = checkpoint.offset_bytes;
+  for (size_t index = 0; index < checkpoint.data.size(); index += 1 + index / 8) {
+    std::string damaged = checkpoint.data;
+    damaged[index] ^= 1;
+    EXPECT_EQ(read_record(file, offset, damaged), records.substr(offset, kTestRecordSize));
+    EXPECT_EQ(read_record(file, offset, checkpoint.data.substr(0, index)),
+              records.substr(offset, kTestRecordSize));
+  }
+  EXPECT_EQ(read_record(file, 100, checkpoint.data), records.substr(100, kTestRecordSize));
+  EXPECT_EQ(read_record(other_file, offset, checkpoint.data),
+            other_records.substr(offset, kTestRecordSize));
 }
 
 TEST_F(InputReaderTest, FalseSeekTableGivesTheTrueContentOrAMalformedFile) {

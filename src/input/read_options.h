@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "input/record_framing.h"
@@ -23,6 +24,8 @@ struct ReadOptions {
   bool is_sample = false;
   // Compares the file of each extent that holds all its records with its expected_hashes.
   bool checks_hashes = false;
+  // The least content between two calls of ReadCallbacks::add_checkpoint. 0: there are none.
+  uint64_t checkpoint_interval_bytes = 0;
 };
 
 }  // namespace rangesort::input
