@@ -17,7 +17,7 @@ The expected hashes are part of that split's version hash, so a checksum file th
 
 ## Finding checksum files
 
-Listing the whole directory of a named file or a glob would cost 10,000 requests in a flat bucket of ten million keys. So the search takes the names with the glob's prefix, `SHA` and `MD5`. A listing reads every checksum file, so one for each directory is cheaper than one for each file.
+Listing the whole directory of a named file or a glob would cost 10,000 requests in a flat bucket of ten million keys. So the search at first took only the names with the glob's prefix, `SHA` and `MD5`; [bug 350](bug-350-checksum-file-beside-a-glob.md) changed that. A listing reads every checksum file, so one for each directory is cheaper than one for each file.
 
 A producer's paths are shortened by one prefix for the whole checksum file. Trying each path's suffixes alone would give a present `a.dat` the hash of a missing `b/a.dat`.
 
@@ -57,4 +57,4 @@ A model that did not write this code ran 156 inputs through it and through relea
 
 The lookup of names costs up to four requests for a file of text records that has words such as `a.b`, and none for binary records. A translated `certutil`, `Format-List` and CSV were refused; one rule, the only hash in the text, reads them all. So were the dot files of an upload account's home directory, which 1.3 skipped.
 
-Left as they are, each with an error: binary and base64 hashes, and the formats of `shasum -U`, `rhash --sfv`, `md5deep -z` and `gpg --print-md`. Without an error: a checksum file of another name beside a glob is not applied, and a hidden file with a description's or rsync's suffix, such as `_a.dat.ready`, is skipped with a notice.
+Left as they are, each with an error: binary and base64 hashes, and the formats of `shasum -U`, `rhash --sfv`, `md5deep -z` and `gpg --print-md`. Two that gave no error became [bug 350](bug-350-checksum-file-beside-a-glob.md) and [bug 351](bug-351-hidden-data-with-a-suffix.md).

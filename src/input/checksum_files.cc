@@ -11,6 +11,7 @@
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "input/checksum_format.h"
+#include "input/checksum_search.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
 #include "storage/extents.h"
@@ -28,60 +29,13 @@ size_t count_common_bytes(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
 
-// Returns the checksum files of the whole directory, and those of the names with `name_prefix`.
-Result<Entries> search_directory(const std::string& url, const std::string& name_prefix,
-                                 const std::stop_token& stop_token) {
-  ListingBudget budget(stop_token);
-  RS_ASSIGN_OR_RETURN(const auto reader, DirectoryReader::create(url, budget));
-  const auto is_selected = [&](const std::string& name) {
-    if (!is_checksum_file_name(name)) return false;
-    const std::string_view subject = get_checksum_subject(name);
-    return subject.empty() || subject.starts_with(name_prefix) || name.starts_with(name_prefix);
-  };
-  // Prefixes keep the listing of a large S3 directory short.
-  std::vector<std::string> key_prefixes = {""};
-  if (is_s3_url(url) && !name_prefix.empty()) {
-    key_prefixes = {name_prefix, "SHA", "MD5", "sha2", "md5", "checksum"};
-  }
-  Entries found_entries;
-  for (const std::string& key_prefix : key_prefixes) {
-    Result<Entries> entries = reader->read_entries(
-        url, {key_prefix, is_selected, /*is_shallow=*/true, /*needs_only_names=*/true});
-    // A named file may be readable in a directory that is not.
-    if (absl::IsPermissionDenied(entries.status())) continue;
-    RS_RETURN_IF_ERROR(entries.status());
-    std::ranges::move(*entries, std::back_inserter(found_entries));
-  }
-  return found_entries;
-}
-
 // Returns those in the input and those beside it, by URL.
 Result<std::vector<storage::FileInfo>> find_checksum_files(const proto::InputOptions& options,
-                                                           const InputSelection& selection,
+                                                           InputSelection& selection,
                                                            const std::stop_token& stop_token) {
-  std::map<std::string, std::string> prefixes_by_url;
-  for (const auto& [url, name_prefix] : selection.searched_directories) {
-    std::string& prefix = prefixes_by_url.try_emplace(url, name_prefix).first->second;
-    prefix.resize(count_common_bytes(prefix, name_prefix));
-  }
-  const std::vector<std::pair<std::string, std::string>> searches(prefixes_by_url.begin(),
-                                                                  prefixes_by_url.end());
-  std::vector<Entries> results(searches.size());
-  RS_RETURN_IF_ERROR(
-      run_in_parallel(searches.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
-        const auto& [url, prefix] = searches[index];
-        RS_ASSIGN_OR_RETURN(results[index], search_directory(url, prefix, stop_token));
-        return {};
-      }));
-  std::vector<storage::FileInfo> files = selection.checksum_files;
-  for (const Entries& entries : results) {
-    for (const Entry& entry : entries) {
-      if (entry.type == Entry::Type::kFile && is_checksum_file(options, entry.file.url) &&
-          !is_excluded(options, entry.file.url, /*is_file=*/true)) {
-        files.push_back(entry.file);
-      }
-    }
-  }
+  RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> files,
+                      search_checksum_files(options, selection, stop_token));
+  files.insert(files.end(), selection.checksum_files.begin(), selection.checksum_files.end());
   std::ranges::sort(files, {}, &storage::FileInfo::url);
   const auto has_same_url = [](const auto& left, const auto& right) {
     return left.url == right.url;
@@ -152,8 +106,8 @@ class ChecksumMatcher {
     for (const proto::SkippedFile& file : selection.skipped_files) skipped_urls_.insert(file.url());
   }
 
-  // Returns an outage, or why `file` is invalid.
-  Status add_entries(const storage::FileInfo& file, std::vector<ChecksumEntry> entries) {
+  // Returns whether an entry names an input file, or else an outage, or why `file` is invalid.
+  Result<bool> add_entries(const storage::FileInfo& file, std::vector<ChecksumEntry> entries) {
     const std::string directory_url = storage::get_parent_url(file.url);
     const auto first_relative =
         std::stable_partition(entries.begin(), entries.end(),
@@ -171,7 +125,8 @@ class ChecksumMatcher {
       if (first_checksum_url.empty()) first_checksum_url = file.url;
       is_applied = true;
     }
-    return is_applied ? Status() : check_unapplied_file(file, url);
+    if (!is_applied) RS_RETURN_IF_ERROR(check_unapplied_file(file, url));
+    return is_applied;
   }
 
   // For a file that the listing lacks.
@@ -263,8 +218,7 @@ class ChecksumMatcher {
     }
     for (std::string path = url; storage::is_below_url(path, directory_url);
          path = storage::get_parent_url(path)) {
-      if (skipped_urls_.contains(path) ||
-          is_bookkeeping(input_matcher_.get_options(), path, /*is_file=*/path == url)) {
+      if (skipped_urls_.contains(path) || is_bookkeeping(path, /*is_file=*/path == url)) {
         return false;
       }
     }
@@ -350,6 +304,16 @@ class ChecksumMatcher {
   std::vector<proto::InputFile> added_files_;
 };
 
+// Removes the files that are read together from `files`. Their lists are in memory at once.
+std::span<const storage::FileInfo> take_batch(std::span<const storage::FileInfo>& files) {
+  constexpr uint64_t kBatchBytes = 32 * kMiB;
+  size_t count = 0;
+  for (uint64_t size_bytes = 0; count < files.size() && size_bytes < kBatchBytes; ++count) {
+    size_bytes += files[count].size_bytes;
+  }
+  return std::exchange(files, files.subspan(count)).first(count);
+}
+
 }  // namespace
 
 Status apply_checksum_files(const proto::JobRequest& request, InputSelection& selection,
@@ -357,24 +321,35 @@ Status apply_checksum_files(const proto::JobRequest& request, InputSelection& se
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       find_checksum_files(request.input_options(), selection, stop_token));
   if (files.empty()) return {};
-  std::vector<ChecksumList> lists(files.size());
-  RS_RETURN_IF_ERROR(run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    if (stop_token.stop_requested()) return absl::CancelledError("the client has left");
-    lists[index] = read_checksum_file(files[index]);
-    return keep_outage(lists[index].error);
-  }));
+  absl::flat_hash_set<std::string_view> selected_urls;
+  for (const storage::FileInfo& file : selection.checksum_files) selected_urls.insert(file.url);
   ChecksumMatcher matcher(request, selection);
-  for (size_t index = 0; index < files.size(); ++index) {
-    auto& [entries, error] = lists[index];
-    error.Update(matcher.add_entries(files[index], std::move(entries)));
-    RS_RETURN_IF_ERROR(keep_outage(error));
-    if (!error.ok()) matcher.add_bad_file(storage::make_input_file(files[index]), error);
+  std::vector<const std::string*> reported_urls;
+  for (std::span unread_files = files; !unread_files.empty();) {
+    const std::span batch = take_batch(unread_files);
+    std::vector<ChecksumList> lists(batch.size());
+    RS_RETURN_IF_ERROR(
+        run_in_parallel(batch.size(), kStorageConcurrency, [&](size_t index, size_t) {
+          if (stop_token.stop_requested()) return absl::CancelledError("the client has left");
+          lists[index] = read_checksum_file(batch[index]);
+          return keep_outage(lists[index].error);
+        }));
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const storage::FileInfo& file = batch[index];
+      auto& [entries, error] = lists[index];
+      const Result<bool> is_applied = matcher.add_entries(file, std::move(entries));
+      error.Update(is_applied.status());
+      RS_RETURN_IF_ERROR(keep_outage(error));
+      if (!error.ok()) {
+        matcher.add_bad_file(storage::make_input_file(file), error);
+      } else if (*is_applied || selected_urls.contains(file.url)) {
+        reported_urls.push_back(&file.url);
+      }
+    }
   }
   RS_RETURN_IF_ERROR(matcher.update_selection(stop_token));
-  for (size_t index = 0; index < files.size(); ++index) {
-    if (lists[index].error.ok()) {
-      selection.add_skipped_file(files[index].url, proto::SkippedFile::CHECKSUMS);
-    }
+  for (const std::string* url : reported_urls) {
+    selection.add_skipped_file(*url, proto::SkippedFile::CHECKSUMS);
   }
   return {};
 }

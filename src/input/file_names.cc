@@ -36,9 +36,9 @@ constexpr auto kBookkeepingPatterns = std::to_array<std::string_view>(
      "_dataset", "_manifest.json", "_inputs.json", "_checksums-*.bin", ".rangesort*",
      ".*.rangesort-*",
      // Hadoop, Spark and Hive.
-     "_SUCCESS", "_temporary", "_temporary_*[0-9]", "_tmp", "_logs", "_committed_*[0-9]",
-     "_started_*[0-9]", "_metadata", "_common_metadata", "_spark_metadata", "_delta_log",
-     "__magic*", "_$folder$", ".spark-staging-*", ".hive-staging*",
+     "_SUCCESS", "_temporary", "_temporary_[0-9]*[0-9]", "_tmp", "_logs", "_committed_[0-9]*[0-9]",
+     "_committed_vacuum*[0-9]", "_started_[0-9]*[0-9]", ".*.crc", "_metadata", "_common_metadata",
+     "_spark_metadata", "_delta_log", "__magic*", "_$folder$", ".spark-staging-*", ".hive-staging*",
      // File systems and stores.
      "lost+found", ".snapshot", ".snapshots", ".zfs", ".nfs0*", ".fuse_hidden*", ".smbdelete*",
      ".minio.sys", ".glusterfs", ".recycle",
@@ -101,13 +101,22 @@ std::string_view remove_text_extension(std::string_view name) {
   return is_equal_ignoring_case(take_extension(stem), "txt") ? stem : name;
 }
 
-// rsync writes NAME as .NAME.XXXXXX, with six random letters and digits.
+// Returns whether `text` has one case after its first letter, and digits only at its ends.
+bool is_word_or_number(std::string_view text) {
+  constexpr std::string_view kDigits = "0123456789";
+  text.remove_prefix(std::min(text.find_first_not_of(kDigits), text.size()));
+  text = text.substr(0, text.find_last_not_of(kDigits) + 1);
+  return text.empty() || std::ranges::all_of(text, absl::ascii_isupper) ||
+         std::ranges::all_of(text.substr(1), absl::ascii_islower);
+}
+
+// rsync writes NAME as .NAME.XXXXXX, with six random letters and digits. A few of those look like
+// the ends of .depot.Berlin and .a.dat.part01, which may be data.
 bool is_rsync_name(std::string_view name) {
   constexpr size_t kSuffixBytes = 6;
   const std::string_view suffix = take_extension(name);
   return name.starts_with('.') && suffix.size() == kSuffixBytes &&
-         std::ranges::all_of(suffix, absl::ascii_isalnum) &&
-         std::ranges::any_of(suffix, absl::ascii_isalpha) &&
+         std::ranges::all_of(suffix, absl::ascii_isalnum) && !is_word_or_number(suffix) &&
          (has_mixed_case(suffix) || !get_extension(name.substr(1)).empty());
 }
 
@@ -135,14 +144,6 @@ bool is_program_name(std::string_view name) {
                              [&](std::string_view pattern) { return matches_glob(pattern, name); });
 }
 
-// Counts only the patterns of --include whose own name has the kind, so `*.md5` but not `*`.
-bool is_included_by_kind(const proto::InputOptions& options, std::string_view url,
-                         bool (*has_kind)(std::string_view name)) {
-  return std::ranges::any_of(options.include_patterns(), [&](const std::string& pattern) {
-    return has_kind(storage::get_base_name(pattern)) && matches_last_components(pattern, url);
-  });
-}
-
 }  // namespace
 
 bool has_mixed_case(std::string_view text) {
@@ -155,14 +156,11 @@ bool is_hidden_name(std::string_view name) {
          (name.starts_with('_') && name.find('=') == std::string_view::npos);
 }
 
-bool is_bookkeeping(const proto::InputOptions& options, std::string_view url, bool is_file) {
+bool is_bookkeeping(std::string_view url, bool is_file) {
   const std::string_view name = url.substr(url.rfind('/') + 1);
-  if (!is_hidden_name(name)) return false;
-  const NameKind kind = classify_name(name);
-  if (kind == NameKind::kUpload || kind == NameKind::kBackup || is_program_name(name)) return true;
-  if (!is_file || is_checksum_file_name(name)) return false;
-  return is_rsync_name(name) ||
-         (is_description_name(name) && !is_included_by_kind(options, url, is_description_name));
+  return is_hidden_name(name) &&
+         (is_program_name(name) || classify_name(name) == NameKind::kUpload ||
+          (is_file && is_rsync_name(name) && !is_checksum_file_name(name)));
 }
 
 bool is_checksum_file_name(std::string_view name) {
@@ -184,8 +182,12 @@ std::string_view get_checksum_subject(std::string_view name) {
 }
 
 bool is_checksum_file(const proto::InputOptions& options, std::string_view url) {
+  const auto is_named = [&](const std::string& pattern) {
+    return is_checksum_file_name(storage::get_base_name(pattern)) &&
+           matches_last_components(pattern, url);
+  };
   return is_checksum_file_name(storage::get_base_name(url)) &&
-         !is_included_by_kind(options, url, is_checksum_file_name);
+         std::ranges::none_of(options.include_patterns(), is_named);
 }
 
 bool is_description_name(std::string_view name) {
@@ -210,8 +212,7 @@ bool matches_pattern(std::string_view pattern, std::string_view name) {
   return pattern == name || matches_glob(pattern, name);
 }
 
-bool is_matched_by_glob(const std::string& glob, const std::string& url,
-                        const proto::InputOptions& options) {
+bool is_matched_by_glob(const std::string& glob, const std::string& url) {
   std::vector<std::string> patterns = absl::StrSplit(glob, '/');
   const std::vector<std::string> names = absl::StrSplit(url, '/');
   if (names.size() < patterns.size()) return false;
@@ -220,7 +221,7 @@ bool is_matched_by_glob(const std::string& glob, const std::string& url,
                     [&](std::string_view pattern, const std::string& name) {
                       return matches_pattern(pattern, name) &&
                              (is_hidden_name(pattern) ||
-                              !is_bookkeeping(options, name, /*is_file=*/&name == &names.back()));
+                              !is_bookkeeping(name, /*is_file=*/&name == &names.back()));
                     });
 }
 
@@ -338,7 +339,7 @@ bool InputMatcher::is_selected(const std::string& url) const {
     return urls_.contains(directory_url) && !is_glob(directory_url) && is_walked(directory_url);
   };
   const auto is_glob_walked = [&](const std::string* glob) {
-    return *glob != url && is_matched_by_glob(*glob, url, options_) && is_walked(*glob);
+    return *glob != url && is_matched_by_glob(*glob, url) && is_walked(*glob);
   };
   for (size_t slash = url.find('/'); slash != std::string::npos; slash = url.find('/', slash + 1)) {
     const std::string_view parent_url(url.data(), slash);

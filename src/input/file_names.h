@@ -26,8 +26,9 @@ bool has_mixed_case(std::string_view text);
 // not hidden.
 bool is_hidden_name(std::string_view name);
 
-// Returns whether `url` has a hidden name that programs give to their own files or directories.
-bool is_bookkeeping(const proto::InputOptions& options, std::string_view url, bool is_file);
+// Returns whether `url` has a hidden name that programs give to their own files or directories, or
+// to unfinished uploads.
+bool is_bookkeeping(std::string_view url, bool is_file);
 
 // Returns whether `name` is like a.dat.sha256, a.md5, SHA256SUMS or md5sum.txt.
 bool is_checksum_file_name(std::string_view name);
@@ -58,8 +59,7 @@ bool matches_pattern(std::string_view pattern, std::string_view name);
 
 // Returns whether `url`, or a directory that holds it, matches `glob`. With a final slash in
 // `glob`, only such a directory counts.
-bool is_matched_by_glob(const std::string& glob, const std::string& url,
-                        const proto::InputOptions& options = {});
+bool is_matched_by_glob(const std::string& glob, const std::string& url);
 
 // Returns the canonical form of a value of --exclude or --include, or kInvalidArgument. A last
 // component with glob characters keeps its final slash, with which it excludes only directories.

@@ -121,7 +121,7 @@ class UrlExpander {
     record_prefix(directory_url, pattern);
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, patterns));
     find_possible_prefixes(entries);
-    if (is_last || is_glob(pattern)) record_search(directory_url, pattern);
+    record_search(directory_url, pattern);
     for (Entry& entry : entries) {
       if ((!is_last || names_directories_) && is_file(entry)) continue;
       RS_ASSIGN_OR_RETURN(const Selection selection, select_entry(entry, pattern));
@@ -232,9 +232,8 @@ class UrlExpander {
     const std::string name = get_name(entry);
     const bool is_hidden =
         is_hidden_name(name) && !(is_hidden_name(pattern) && matches_pattern(pattern, name));
-    bool is_skipped =
-        is_hidden && (lists_only_directories_ || entry.type == Type::kSpecial ||
-                      is_bookkeeping(options_, entry.file.url, entry.type != Type::kDirectory));
+    bool is_skipped = is_hidden && (lists_only_directories_ || entry.type == Type::kSpecial ||
+                                    is_bookkeeping(entry.file.url, entry.type != Type::kDirectory));
     if (!is_skipped && skip_if_excluded(entry)) return Selection::kOther;
     if (!is_skipped && is_hidden && entry.type == Type::kDirectory) {
       RS_ASSIGN_OR_RETURN(is_skipped, is_data_directory(entry.file.url));

@@ -124,7 +124,7 @@ def test_missing_mismatching_and_unlisted_files_are_bad_files(tree):
 @pytest.mark.all_storages
 @pytest.mark.parametrize("checksum_path", [
     "in/SHA256SUMS", "in/depot/scans-a.dat.sha256", "in/depot/sha256sums.txt",
-    "in/depot/checksums.sha256"])
+    "in/depot/checksums.sha256", "in/depot/delivery.sha256", "in/depot/scans.sha256"])
 def test_checksum_files_apply_to_globs_and_named_files(tree, checksum_path):
     path = "in/depot/scans-a.dat"
     tree.write_files(path)
@@ -137,6 +137,26 @@ def test_checksum_files_apply_to_globs_and_named_files(tree, checksum_path):
     for index, urls in enumerate(inputs):
         error = run_to_failure(tree, tree.create_job(urls, f"output-{index}"))
         assert MISMATCH in error["message"] and "unselected" not in error["message"]
+
+
+@pytest.mark.all_storages
+def test_checksum_file_applies_in_every_directory_that_a_glob_passes(tree):
+    tree.write_files("in/depot/scans/a.dat")
+    tree.storage.write_file("in/depot/delivery.md5",
+                            format_checksums({"scans/a.dat": b"other"}, "md5"))
+    assert MISMATCH in run_to_failure(tree, tree.create_job(["in/*/scans/*.dat"]))["message"]
+
+
+@pytest.mark.all_storages
+def test_checksum_files_of_other_deliveries_have_no_effect(tree):
+    tree.write_files("in/scans-1-a.dat", "in/scans-2-a.dat", "in/image.iso")
+    write_checksum_file(tree.storage, "in/delivery-1.sha256", "scans-1-a.dat")
+    tree.storage.write_file("in/delivery-2.sha256", format_checksums(
+        {"scans-2-a.dat": b"other", "scans-2-b.dat": b"absent"}))
+    tree.storage.write_file("in/image.iso.md5", b"not a hash\n")
+    job = tree.sort(["in/scans-1-*.dat"], "output", ["in/scans-1-a.dat"], ["--require-checksums"])
+    assert read_input_list(job)["skipped_files"] == [
+        {"url": tree.get_url("in/delivery-1.sha256"), "reason": "checksums"}]
 
 
 @pytest.mark.parametrize("record_count", [50, DIVIDED_RECORD_COUNT])

@@ -11,7 +11,7 @@ BOOKKEEPING_PATHS = [
     "_SUCCESS", "_temporary/0/part-1", ".a.dat.crc", ".DS_Store", "._a.dat", "._a.dat.md5",
     ".nfs0000000001a2b3c400000007", ".b.dat.Xy12Zq", ".b.dat.part", ".a.dat.swp", "_committed_17",
     "_dataset/log/00000000000000000000.json", ".rangesort-root", ".git/HEAD", "__MACOSX/._a.dat",
-    ".bashrc", ".profile", ".ssh/authorized_keys", "_schema.json"]
+    ".bashrc", ".profile", ".ssh/authorized_keys", "_b.dat.tmp", "._SUCCESS.crc"]
 
 
 @pytest.fixture
@@ -36,7 +36,10 @@ def test_partitions_are_sorted_and_bookkeeping_is_skipped(tree):
     ("in/_b.dat", "_b.dat"), ("in/.b.dat", ".b.dat"), ("in/.x/y/b.dat", ".x"),
     ("in/_data/b.dat", "_data"), ("in/.scans.202703", ".scans.202703"),
     ("in/_batch.ready/b.dat", "_batch.ready"), ("in/.depot.Berlin/b.dat", ".depot.Berlin"),
-    ("in/_temporary_depot/b.dat", "_temporary_depot"), ("in/_started_1.dat", "_started_1.dat")])
+    ("in/_temporary_depot/b.dat", "_temporary_depot"), ("in/_started_1.dat", "_started_1.dat"),
+    *((f"in/{name}", name) for name in (
+        ".depot.Berlin", ".b.dat.part01", "_started_depot1")),
+    ("in/_depot.old/b.dat", "_depot.old")])
 def test_other_hidden_data_is_a_bad_file(tree, path, name):
     tree.write_files(path, "in/a.dat")
     for url in ("in", "in/*"):
@@ -47,6 +50,14 @@ def test_other_hidden_data_is_a_bad_file(tree, path, name):
     tree.sort(["in"], "omitted", ["in/a.dat"], ["--max-bad-files", 1])
     [omitted_file] = json.loads(tree.last_result.stdout)["omitted_files"]
     assert omitted_file["url"] == tree.get_url(path)
+
+
+@pytest.mark.parametrize("name", ["_b.dat.ready", ".b.dat.done", "_b.json", "_depot.save"])
+def test_hidden_name_with_the_suffix_of_a_description_or_backup_is_not_skipped(tree, name):
+    tree.write_files(f"in/{name}", "in/a.dat")
+    tree.check_refusal(["in"], f"in/{name}: ", "--include", "--exclude")
+    tree.sort(["in"], "included", [f"in/{name}", "in/a.dat"], ["--include", name])
+    tree.sort(["in"], "excluded", ["in/a.dat"], ["--exclude", name])
 
 
 def test_glob_does_not_pass_over_a_hidden_directory_with_matches(tree):

@@ -10,6 +10,7 @@ import pytest
 
 from support.checker import check_output
 from support.gated_job import GatedJob
+from support.checksum_files import write_checksum_file
 from support.inputs import InputTree, read_input_list
 from support.namespace import Namespace
 from support.s3_proxy import Reply, S3Proxy, make_error_action
@@ -237,7 +238,7 @@ def test_prefix_needs_no_access_to_the_key_of_its_name(cluster, proxy):
 
 @only_s3
 @pytest.mark.parametrize("glob", ["archive/a/2027-03-08*", "archive/*/2027-03-08*"])
-def test_glob_lists_only_the_keys_that_can_match(cluster, proxy, glob):
+def test_glob_lists_only_the_subdirectories_that_can_match(cluster, proxy, glob):
     listings = []
 
     def record_listing(request):
@@ -248,7 +249,32 @@ def test_glob_lists_only_the_keys_that_can_match(cluster, proxy, glob):
     proxy.add_rule(r"^GET .*prefix=archive", itertools.repeat(record_listing))
     cluster.start(1)
     tree = InputTree(cluster)
-    tree.write_files("archive/a/2027-03-07.dat", "archive/a/2027-03-08.dat",
-                     "archive/a/2027-03-08/b.dat", "archive/b/2027-03-09.dat")
+    tree.write_files("archive/a/2027-03-07/a.dat", "archive/a/2027-03-08.dat",
+                     "archive/a/2027-03-08/b.dat", "archive/b/2027-03-09/a.dat")
     tree.sort([glob], "output", ["archive/a/2027-03-08.dat", "archive/a/2027-03-08/b.dat"])
-    assert set(re.findall(r"2027-03-\d\d", "".join(listings))) == {"2027-03-08"}
+    assert set(re.findall(r"(2027-03-\d\d)/\w", "".join(listings))) == {"2027-03-08"}
+
+
+@only_s3
+@pytest.mark.parametrize("is_forbidden", [False, True])
+def test_endless_or_forbidden_directory_is_searched_for_usual_checksum_files(
+        cluster, proxy, is_forbidden):
+    page_indexes = itertools.count()
+
+    def list_other_keys(request):
+        index = next(page_indexes)
+        keys = "".join(f"<Contents><Key>flat/old-{index:06}-{key:03}.dat</Key><Size>100</Size>"
+                       "<ETag>1</ETag></Contents>" for key in range(1000))
+        request.send_reply(Reply(200, (
+            f"<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>{index}"
+            f"</NextContinuationToken>{keys}</ListBucketResult>").encode()))
+
+    action = make_error_action(403, "AccessDenied") if is_forbidden else list_other_keys
+    rule = proxy.add_rule(r"^GET .*prefix=flat%2F[&\n]", itertools.repeat(action))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("flat/scans-a.dat")
+    write_checksum_file(tree.storage, "flat/SHA256SUMS", "scans-a.dat")
+    tree.sort(["flat/scans-*.dat"], "output", ["flat/scans-a.dat"], ["--require-checksums"])
+    assert 0 < rule.match_count <= 3 * 21
+    assert ("name any other in --input" in tree.last_result.stderr) != is_forbidden
