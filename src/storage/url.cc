@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <filesystem>
 #include <regex>
 #include <system_error>
@@ -43,8 +44,19 @@ Result<std::string> normalize_s3_url(std::string_view text, std::string location
   return std::string(kS3Scheme) + location;
 }
 
+// Returns whether `path` is like [USER@]HOST:PATH of scp and rsync. A name that exists or has a
+// time of day, as in night-01T00:00, is local.
+bool names_remote_host(const std::string& path) {
+  static const std::regex host(R"(([^:@]+@)?(\w[-\w.]*|\[[0-9a-fA-F:.]*:[0-9a-fA-F.]*\]):.*)");
+  static const std::regex time_of_day(R"(([^:]*([-_T]|\d{8}))?[0-2]?\d:[0-5]\d(\D.*)?)");
+  const std::string name = path.substr(0, std::min<size_t>(path.find('/'), NAME_MAX));
+  std::error_code error;
+  return name.find(':') != std::string::npos && std::regex_match(name, host) &&
+         !std::regex_match(name, time_of_day) && !std::filesystem::exists(name, error);
+}
+
 // A path library turns s3://bucket into s3:/bucket, or appends that to a directory. Other programs
-// take `-` for a stream, and `host:/path` for another machine. None of these is meant as a path.
+// take `-` for a stream, and `host:path` for another machine. None of these is meant as a path.
 Status check_local_path(const std::string& path) {
   static const std::regex remote_start(
       R"((s3[an]?|gs|hdfs|https?|file|arn)(:|//)|[a-z0-9][-a-z0-9+.@]*:([/\\]|$))",
@@ -55,7 +67,8 @@ Status check_local_path(const std::string& path) {
                           "standard input and output are not supported; write ./- for a path");
   }
   if (std::regex_search(path.substr(0, kMaxHostBytes), remote_start,
-                        std::regex_constants::match_continuous)) {
+                        std::regex_constants::match_continuous) ||
+      names_remote_host(path)) {
     return make_url_error(path,
                           "is a malformed URL; write s3://bucket/prefix or file:///path, or "
                           "start a relative path with ./");

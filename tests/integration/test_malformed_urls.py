@@ -5,7 +5,9 @@ import pytest
 from support.inputs import InputTree
 
 URLS = ["s3:/bucket/out", "S3:bucket/out", "s3//bucket/out", "s3:\\bucket\\out", "-", "gs:/b/out",
-        "host:/data/out", "C:\\out", "./s3:/bucket/out", "{directory}/s3://bucket/out"]
+        "host:/data/out", "C:\\out", "./s3:/bucket/out", "{directory}/s3://bucket/out",
+        "host:out", "me@node_01.example:sorted/2027-03-01", "node01:2027-03-01", "host:~/out",
+        "10.0.0.12:22/out", "minio:9000/bucket", "[::1]:out", "host:*.dat"]
 SORT = ["sort", "--key", "0:20", "--workers", "1", "--memory", "32MiB"]
 COMMANDS = [[*SORT, "--input", "../in", "--output"], [*SORT, "--output", "../out", "--input"],
             [*SORT, "--input", "../in", "--output", "../out", "--scratch"],
@@ -33,6 +35,8 @@ def test_malformed_url_is_refused(cluster, directory, command):
 
 def test_such_a_path_can_still_be_named(cluster, directory):
     (directory / "s3:").mkdir()
-    for path in ("./-", "./s3:/bucket/out", "night-01T00:00/out"):
+    (directory / "depot:a").mkdir()
+    for path in ("./-", "./s3:/bucket/out", "night-01T00:00/out", "2027-03-01_23:59:59",
+                 "./host:out", "depot:a/out", "day=1:2", "sorted/host:out"):
         cluster.run_command(*SORT, "--input", "../in", "--output", path)
         assert len(cluster.run_command("read", path).stdout) == 5000
