@@ -340,3 +340,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [262](bug-262-second-input-counts-as-a-move.md) | A second input directory replaces the files of the first | open |
 | [263](bug-263-withdrawal-of-a-former-url.md) | The withdrawal of a moved and corrected file's former URL removes nothing | open |
 | [264](bug-264-correction-with-another-compression.md) | A correction with another compression suffix is sorted beside the old content | open |
+| [350](bug-350-checksum-file-beside-a-glob.md) | A checksum file of another name beside a glob is not applied | fixed |
+| [351](bug-351-hidden-data-with-a-suffix.md) | A hidden data file with the suffix of a description or a backup is skipped | fixed |
+| [352](bug-352-remote-path-becomes-a-directory.md) | A remote path such as `host:out` becomes a local directory | fixed |
+| [353](bug-353-unadopted-output-called-deleted.md) | Adoption calls an output in the root deleted | fixed |

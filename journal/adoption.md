@@ -28,7 +28,7 @@ A model reviewer then ran the nightly tests of 1.3 with the released program, an
 - A holder named `12-34-56` counted as a night, whose files need no record.
 - A late output that was older than its first output ended that output's patterns.
 
-One imprecision remains. If a night left a file to an output in the root that the nightly command does not adopt, all its unknown files are `orphaned`, with a message that calls the output deleted. `dataset init` before the first command avoids that.
+If a night left a file to an output in the root that the nightly command does not adopt, all its unknown files are `orphaned`. The message called that output deleted: [bug 353](bug-353-unadopted-output-called-deleted.md).
 
 ## Checks
 

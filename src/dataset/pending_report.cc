@@ -39,9 +39,9 @@ std::pair<std::string_view, std::string_view> describe_reason(PendingFile::Reaso
       return {"have records that another output holds too",
               "run `dataset withdraw` for one copy, or `dataset acknowledge`"};
     case PendingFile::ORPHANED:
-      return {"may be copies of files in an output that was deleted before the adoption",
-              "name its merge in `dataset init --expired`, or run `dataset sync --duplicate-files "
-              "keep` if no output holds them"};
+      return {"may be copies of files in an output that the dataset has not adopted",
+              "name that output or its merge in `dataset init --expired`, or run `dataset sync "
+              "--duplicate-files keep` to sort them into the dataset"};
     default:
       return {"are pending", "see `dataset files`"};
   }

@@ -415,6 +415,25 @@ def test_file_that_was_left_to_an_output_elsewhere_is_not_sorted(nights, holder,
     nights.check_expected_files()
 
 
+def test_output_in_the_root_that_is_not_adopted_is_not_called_deleted(nights):
+    holder_url = f"{nights.url}/urgent"
+    nights.deliver_file(f"{DAYS[0]}/urgent.dat")
+    nights.cluster.run_job(
+        nights.make_nightly_job(DAYS[0]).replace(records=make_records(0), output="sorted/urgent"))
+    nights.delete_file(f"{DAYS[0]}/urgent.dat")
+    nights.add_files(f"{DAYS[0]}/a.dat")
+    record_exclusion(sort_standalone(nights, DAYS[0]), holder_url)
+    nights.storage.write_file(f"scans/{DAYS[0]}/urgent.dat",
+                              nights.cluster.run_command("read", holder_url).stdout)
+    result = nights.run_nightly(DAYS[0], expected_status=4)
+    report = result.stdout + result.stderr
+    assert "has not adopted" in report and "was deleted" not in report
+    nights.run_command("init", "--expired", holder_url)
+    nights.run_nightly(DAYS[0])
+    assert list_pending_reasons(nights) == {}
+    nights.check_expected_files()
+
+
 @pytest.mark.parametrize("change", ["deleted_night", "damaged_original"])
 def test_copied_nights_are_independent_of_their_originals(nights, change):
     add_standalone_nights(nights, DAYS[0])
