@@ -1,1 +1,1 @@
-add_source_directory(output compression provenance storage)
+add_source_directory(output compression provenance storage text)

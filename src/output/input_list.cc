@@ -46,6 +46,7 @@ std::string encode_base64_hashes(const HashList& hashes) {
 
 void encode_digest(const proto::ContentDigest& digest, OutputJson& element) {
   element["checksum"] = format_checksum(digest.checksum());
+  if (digest.record_count() > 0) element["record_count"] = digest.record_count();
   element["ordered_checksum"] = format_checksum(digest.ordered_checksum());
   element["first_record_checksum"] = format_checksum(digest.first_record_checksum());
   if (!provenance::is_legacy_digest(digest)) {
@@ -124,6 +125,7 @@ void decode_file(const JsonField& element, File& file) {
   if (!element.has_member("checksum")) return;
   proto::ContentDigest& digest = *file.mutable_digest();
   digest.set_checksum(element["checksum"].get_checksum());
+  digest.set_record_count(element.get_optional("record_count").get_unsigned());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   decode_base64_hashes(element.get_optional("sketch"), *digest.mutable_sketch());
@@ -200,6 +202,9 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
   writer.add_member("header_prefix", encode_bytes(options.header_prefix()));
   writer.add_member("duplicate_files", kDuplicatePolicyNames.at(options.duplicate_files()));
   writer.add_member("max_bad_files", options.max_bad_file_count());
+  if (options.max_bad_record_count() > 0) {
+    writer.add_member("max_bad_records", options.max_bad_record_count());
+  }
   add_strings("include", options.include_patterns(), writer);
   add_strings("allow_overlap", options.overlap_patterns(), writer);
   add_strings("exclude", options.exclude_patterns(), writer);
@@ -333,6 +338,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
   list.output_url = root.get_optional("output").get_bytes();
   list.options.set_header_bytes(root.get_optional("header_bytes").get_unsigned());
   list.options.set_trailer_bytes(root.get_optional("trailer_bytes").get_unsigned());
+  list.options.set_max_bad_record_count(root.get_optional("max_bad_records").get_unsigned());
   list.options.set_requires_checksums(root.has_member("require_checksums"));
   if (root.has_member("record_terminator")) {
     const auto terminator = parse_terminator_name(root["record_terminator"].get_string());

@@ -8,9 +8,11 @@
 #include "base/parallel.h"
 #include "base/refusal_reason.h"
 #include "output/block_checksums.h"
+#include "output/block_index.h"
 #include "output/columns.h"
 #include "output/json_document.h"
 #include "proto/output_file.h"
+#include "sort/record_format.h"
 #include "storage/extents.h"
 #include "storage/storage.h"
 #include "storage/url.h"
@@ -37,7 +39,16 @@ Status validate_path(const std::string& path) {
 }
 
 Status validate_range_size(const Manifest& manifest, const ManifestRange& range) {
-  if (manifest.is_compressed()) {
+  if (manifest.text) {
+    const uint64_t min_bytes = manifest.text->header.size() + range.record_count;
+    if (range.content_bytes < min_bytes ||
+        (!manifest.is_compressed() && range.content_bytes != range.size_bytes)) {
+      return make_data_loss_error(
+          "range {}: content_bytes={} contradicts size_bytes={}, record_count={} or the header",
+          range.path, range.content_bytes, range.size_bytes, range.record_count);
+    }
+  }
+  if (manifest.is_compressed() || manifest.text) {
     if (range.record_count > 0 && range.size_bytes > 0) return absl::OkStatus();
     return make_data_loss_error("range {}: size_bytes={} and record_count={} must be positive",
                                 range.path, range.size_bytes, range.record_count);
@@ -51,28 +62,34 @@ Status validate_range_size(const Manifest& manifest, const ManifestRange& range)
   return absl::OkStatus();
 }
 
-Status validate_range(const sort::RecordLayout& layout, const ManifestRange* previous,
+Status validate_range(const sort::RecordFormat& format, const ManifestRange* previous,
                       const ManifestRange& range) {
   RS_RETURN_IF_ERROR(validate_path(range.path));
-  if (range.first_key.size() != layout.get_key_size() ||
-      range.last_key.size() != layout.get_key_size()) {
-    return make_data_loss_error("range {}: first_key and last_key must have key_size={} bytes",
-                                range.path, layout.get_key_size());
+  for (const size_t key_size : {range.first_key.size(), range.last_key.size()}) {
+    if (key_size >= format.get_key_size() && key_size <= format.get_max_cut_key_size()) continue;
+    return make_data_loss_error("range {}: first_key and last_key must have {}key_size={} bytes",
+                                range.path, format.has_rows() ? "at most " : "",
+                                format.get_max_cut_key_size());
   }
   if (range.first_key > range.last_key || (previous && previous->last_key > range.first_key)) {
     return make_data_loss_error(
         "range {}: first_key must be from the previous range's last_key to its own last_key",
         range.path);
   }
-  if (range.continues_previous !=
-      (previous && continues_first_field(layout, previous->last_key, range.first_key))) {
-    return make_data_loss_error("range {}: continues_previous={} contradicts first_key", range.path,
-                                range.continues_previous);
-  }
   return absl::OkStatus();
 }
 
+Status validate_rejected_records(const RejectedRecords& rejected) {
+  if (rejected == RejectedRecords()) return absl::OkStatus();
+  if (rejected.record_count > 0) return validate_path(rejected.path);
+  return make_data_loss_error("rejected.record_count must be positive");
+}
+
 Status validate_checksum_files(const Manifest& manifest) {
+  if (manifest.text && !manifest.ranges.empty() && manifest.block_record_count != kMaxBlockBytes) {
+    return make_data_loss_error("block_bytes={} must be {}", manifest.block_record_count,
+                                kMaxBlockBytes);
+  }
   if (manifest.is_compressed() && !manifest.has_block_checksums() && !manifest.ranges.empty()) {
     return make_data_loss_error("block_record_count must be positive in a compressed output");
   }
@@ -114,14 +131,23 @@ proto::BadFile convert_to_bad_file(const OmittedFile& omitted) {
   return file;
 }
 
+proto::RecordFormat make_record_format(const Manifest& manifest) {
+  proto::RecordFormat format;
+  format.set_key(manifest.key);
+  format.set_record_size(manifest.record_size);
+  if (manifest.text) *format.mutable_text_format() = text::convert_to_message(*manifest.text);
+  return format;
+}
+
 std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest) {
+  const uint64_t entry_bytes = manifest.text ? kBlockEntryBytes : kBlockChecksumBytes;
   std::vector<ChecksumLocation> locations;
   for (size_t file_index = 0; file_index < manifest.checksum_files.size(); ++file_index) {
     uint64_t offset_bytes = 0;
     for (size_t count = 0; count < manifest.checksum_files[file_index].range_count; ++count) {
       const uint64_t block_count = divide_rounding_up(
-          manifest.ranges[locations.size()].record_count, manifest.block_record_count);
-      locations.push_back({file_index, offset_bytes, block_count * kBlockChecksumBytes});
+          manifest.count_units(manifest.ranges[locations.size()]), manifest.block_record_count);
+      locations.push_back({file_index, offset_bytes, block_count * entry_bytes});
       offset_bytes += locations.back().size_bytes;
     }
   }
@@ -129,15 +155,31 @@ std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest) {
 }
 
 std::string format_range_name(size_t range_index, size_t range_count,
-                              proto::Compression compression) {
+                              proto::Compression compression, proto::TextFormat::Kind kind) {
   const size_t digit_count = std::max<size_t>(5, fmt::formatted_size("{}", range_count - 1));
   return fmt::format("part-{:0{}}{}", range_index, digit_count,
-                     proto::get_output_extension(compression));
+                     proto::get_output_extension(compression, kind));
 }
 
-bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
-                           std::string_view next_key) {
-  return next_key.starts_with(previous_key.substr(0, layout.get_first_field_size()));
+Result<std::vector<bool>> find_continued_ranges(const Manifest& manifest) {
+  const auto compare_ranges = [&](const auto& get_first_field) {
+    std::vector<bool> flags(manifest.ranges.size());
+    for (size_t index = 1; index < flags.size(); ++index) {
+      flags[index] = get_first_field(manifest.ranges[index - 1].last_key) ==
+                     get_first_field(manifest.ranges[index].first_key);
+    }
+    return flags;
+  };
+  if (manifest.text) {
+    const Result<text::RecordSyntax> syntax = text::RecordSyntax::parse(*manifest.text);
+    if (!syntax.ok()) return make_data_loss_error("{}", get_message(syntax.status()));
+    return compare_ranges([&](std::string_view key) { return syntax->get_first_field(key); });
+  }
+  const Result<sort::RecordLayout> layout =
+      sort::RecordLayout::parse(manifest.key, manifest.record_size);
+  if (!layout.ok()) return make_data_loss_error("{}", get_message(layout.status()));
+  return compare_ranges(
+      [&](std::string_view key) { return key.substr(0, layout->get_first_field_size()); });
 }
 
 Result<proto::InputFile> pin_listed_file(const std::string& output_url, const std::string& path,
@@ -165,7 +207,7 @@ void describe_range_content(const Manifest& manifest, const ManifestRange& range
   if (!manifest.is_compressed()) return;
   file.set_compression(manifest.compression);
   file.set_compressed_bytes(range.size_bytes);
-  file.set_size_bytes(range.record_count * manifest.record_size);
+  file.set_size_bytes(manifest.count_units(range) * manifest.record_size);
 }
 
 Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
@@ -186,26 +228,34 @@ Status check_range_checksum(const ManifestRange& range, const std::string& url, 
 }
 
 Status validate_manifest(const Manifest& manifest) {
-  const Result<sort::RecordLayout> layout =
-      sort::RecordLayout::parse(manifest.key, manifest.record_size);
-  if (!layout.ok()) return make_data_loss_error("{}", get_message(layout.status()));
-  if (const Status status = parse_columns(manifest.columns, *layout).status(); !status.ok()) {
-    return make_data_loss_error("{}", get_message(status));
+  RS_ASSIGN_OR_RETURN(const std::vector<bool> continued_flags, find_continued_ranges(manifest));
+  RS_ASSIGN_OR_RETURN(const sort::RecordFormat format,
+                      sort::RecordFormat::parse(make_record_format(manifest)));
+  if (!format.has_rows()) {
+    const Status status = parse_columns(manifest.columns, format.get_layout()).status();
+    if (!status.ok()) return make_data_loss_error("{}", get_message(status));
   }
   RS_RETURN_IF_ERROR(validate_path(manifest.input_list_path));
+  RS_RETURN_IF_ERROR(validate_rejected_records(manifest.rejected));
   absl::flat_hash_set<std::string_view> paths;
+  uint64_t unit_count = 0;
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   const ManifestRange* previous = nullptr;
   for (const ManifestRange& range : manifest.ranges) {
     RS_RETURN_IF_ERROR(validate_range_size(manifest, range));
-    RS_RETURN_IF_ERROR(validate_range(*layout, previous, range));
+    RS_RETURN_IF_ERROR(validate_range(format, previous, range));
+    if (range.continues_previous != continued_flags[paths.size()]) {
+      return make_data_loss_error("range {}: continues_previous={} contradicts first_key",
+                                  range.path, range.continues_previous);
+    }
     if (!paths.insert(range.path).second) {
       return make_data_loss_error("range {} is listed twice", range.path);
     }
-    if (range.record_count > INT64_MAX / manifest.record_size - record_count) {
+    if (manifest.count_units(range) > INT64_MAX / manifest.record_size - unit_count) {
       return make_data_loss_error("range {}: the total size exceeds 2^63 bytes", range.path);
     }
+    unit_count += manifest.count_units(range);
     record_count += range.record_count;
     checksum += range.checksum;
     previous = &range;

@@ -12,6 +12,7 @@
 #include "proto/job.pb.h"
 #include "sort/record_layout.h"
 #include "storage/output_storage.h"
+#include "text/text_schema.h"
 
 namespace rangesort::output {
 
@@ -20,6 +21,8 @@ inline constexpr uint32_t kRawManifestFormatVersion = 1;
 inline constexpr uint32_t kCompressedManifestFormatVersion = 2;
 // Release 1.3 refuses it, and so cannot read an output together with those that it supersedes.
 inline constexpr uint32_t kSupersedingManifestFormatVersion = 3;
+// For the text formats, whose files earlier releases would take for records of fixed width.
+inline constexpr uint32_t kTextManifestFormatVersion = 4;
 using storage::kManifestName;
 
 struct ManifestRange {
@@ -27,10 +30,11 @@ struct ManifestRange {
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;  // As stored.
   uint64_t checksum = 0;
-  std::string first_key;  // Normalized bytes; hex in the file.
+  std::string first_key;  // Normalized bytes, truncated for text; hex in the file.
   std::string last_key;
   bool continues_previous = false;
-  uint64_t block_digest = 0;  // See block_checksums.h.
+  uint64_t block_digest = 0;   // See block_checksums.h.
+  uint64_t content_bytes = 0;  // Only of text: decompressed, with any header.
 
   bool operator==(const ManifestRange&) const = default;
 };
@@ -80,11 +84,23 @@ struct DatasetMembership {
   bool operator==(const DatasetMembership&) const = default;
 };
 
+// The malformed records of text input, which --max-bad-records has left out of the ranges.
+struct RejectedRecords {
+  std::string path;  // Relative to the output URL. Empty if there are none.
+  uint64_t size_bytes = 0;
+  uint64_t file_checksum = 0;  // XXH3-64.
+  uint64_t record_count = 0;
+  uint64_t checksum = 0;  // Of the records, as in Manifest.
+
+  bool operator==(const RejectedRecords&) const = default;
+};
+
+// The ranges consist of units: records of fixed width, or the bytes of text.
 struct Manifest {
   std::string job_id;
-  uint32_t record_size = 0;
-  std::string key;      // Key specification.
-  std::string columns;  // See columns.h. Empty if the job named none.
+  uint32_t record_size = 0;  // Of a unit.
+  std::string key;           // Key specification.
+  std::string columns;       // See columns.h. Empty if the job named none.
   bool stable = false;
   uint64_t record_count = 0;
   uint64_t checksum = 0;
@@ -101,17 +117,25 @@ struct Manifest {
   std::vector<OmittedFile> omitted_files;
   std::vector<std::string> removed_sources;
   std::string input_warning;        // Reports removed_sources, or why the lists may be incomplete.
-  uint32_t block_record_count = 0;  // 0 if there are no block checksums.
+  uint32_t block_record_count = 0;  // In units. 0 if there are no block checksums.
   std::vector<ChecksumFile> checksum_files;
   proto::Compression compression = proto::COMPRESSION_NONE;
   std::optional<DatasetMembership> dataset;  // Absent from standalone and adopted outputs.
+  std::optional<text::TextSchema> text;      // Its options are canonical, and have `key`.
+  RejectedRecords rejected;
 
+  uint64_t count_units(const ManifestRange& range) const {
+    return text ? range.content_bytes : range.record_count;
+  }
   bool is_compressed() const { return compression != proto::COMPRESSION_NONE; }
   bool has_block_checksums() const { return block_record_count != 0; }
   bool operator==(const Manifest&) const = default;
 };
 
-// The block checksums of one range.
+// Returns the key and the format, as in the request of the output's job.
+proto::RecordFormat make_record_format(const Manifest& manifest);
+
+// The block checksums of one range; for text, the entries of block_index.h.
 struct ChecksumLocation {
   size_t file_index = 0;  // In Manifest::checksum_files.
   uint64_t offset_bytes = 0;
@@ -123,11 +147,11 @@ std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest);
 
 // Returns the name of a range file on POSIX. Name order is range order.
 std::string format_range_name(size_t range_index, size_t range_count,
-                              proto::Compression compression = proto::COMPRESSION_NONE);
+                              proto::Compression compression = proto::COMPRESSION_NONE,
+                              proto::TextFormat::Kind kind = {});
 
-// Returns whether `next_key` has the value of the first key field that `previous_key` has.
-bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
-                           std::string_view next_key);
+// Returns the continues_previous that each range must have, or kDataLoss if the key is invalid.
+Result<std::vector<bool>> find_continued_ranges(const Manifest& manifest);
 
 // Return the current version of a file that a manifest lists, or kDataLoss if it is absent or of
 // the wrong size.

@@ -41,6 +41,7 @@ OutputJson encode_range(const ManifestRange& range, bool has_block_checksums) {
                       {"first_key", absl::BytesToHexString(range.first_key)},
                       {"last_key", absl::BytesToHexString(range.last_key)},
                       {"continues_previous", range.continues_previous}};
+  if (range.content_bytes > 0) value["content_bytes"] = range.content_bytes;
   if (has_block_checksums) value["block_digest"] = format_checksum(range.block_digest);
   return value;
 }
@@ -53,7 +54,8 @@ ManifestRange decode_range(const JsonField& range) {
           .first_key = range["first_key"].get_hex_bytes(),
           .last_key = range["last_key"].get_hex_bytes(),
           .continues_previous = range["continues_previous"].get_boolean(),
-          .block_digest = range.get_optional("block_digest").get_checksum()};
+          .block_digest = range.get_optional("block_digest").get_checksum(),
+          .content_bytes = range.get_optional("content_bytes").get_unsigned()};
 }
 
 OutputJson encode_checksum_file(const ChecksumFile& file) {
@@ -98,10 +100,15 @@ LateFile decode_late_file(const JsonField& file) {
           file.get_optional("job_id").get_string()};
 }
 
+const char* get_block_size_name(bool is_text) {
+  return is_text ? "block_bytes" : "block_record_count";
+}
+
 void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.job_id = root["job_id"].get_string();
-  manifest.record_size = root["record_size"].get_unsigned(sort::kMaxRecordSize);
-  manifest.key = root["key"].get_string();
+  const bool is_text = root["format_version"].get_unsigned() == kTextManifestFormatVersion;
+  manifest.record_size = is_text ? 1 : root["record_size"].get_unsigned(sort::kMaxRecordSize);
+  manifest.key = is_text ? root["key"].get_bytes() : root["key"].get_string();
   manifest.columns = root.get_optional("columns").get_string();
   manifest.stable = root["stable"].get_boolean();
   manifest.record_count = root["record_count"].get_unsigned();
@@ -111,7 +118,47 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.commit_unix_ms = root["commit_time"].get_unix_ms();
   manifest.input_list_path = root["input_list"].get_string();
   manifest.input_warning = root.get_optional("input_warning").get_bytes();
-  manifest.block_record_count = root.get_optional("block_record_count").get_unsigned(UINT32_MAX);
+  manifest.block_record_count =
+      root.get_optional(get_block_size_name(is_text)).get_unsigned(UINT32_MAX);
+}
+
+OutputJson encode_schema(const text::TextSchema& schema) {
+  const text::TextOptions& options = schema.options;
+  OutputJson value = {{"name", text::get_format_name(options.kind)}};
+  if (options.delimiter) value["delimiter"] = encode_bytes(*options.delimiter);
+  if (options.no_header) value["no_header"] = true;
+  if (!options.null_text.empty()) value["null"] = encode_bytes(options.null_text);
+  if (!schema.header.empty()) value["header"] = encode_bytes(schema.header);
+  if (schema.column_count > 0) value["column_count"] = schema.column_count;
+  return value;
+}
+
+Result<text::TextSchema> decode_schema(const JsonField& format, const std::string& key) {
+  const std::string name = format["name"].get_string();
+  const std::optional<text::FormatKind> kind = text::find_format_by_name(name);
+  if (!kind) return make_error(StatusCode::kDataLoss, "format.name=\"{}\" is unknown", name);
+  text::TextOptions options{.kind = *kind,
+                            .key = key,
+                            .no_header = format.get_optional("no_header").get_boolean(),
+                            .null_text = format.get_optional("null").get_bytes()};
+  if (format.has_member("delimiter")) options.delimiter = format["delimiter"].get_bytes();
+  return text::TextSchema{
+      std::move(options), format.get_optional("header").get_bytes(),
+      static_cast<uint32_t>(format.get_optional("column_count").get_unsigned(UINT32_MAX))};
+}
+
+OutputJson encode_rejected_records(const RejectedRecords& rejected) {
+  return {{"path", rejected.path},
+          {"size_bytes", rejected.size_bytes},
+          {"file_checksum", format_checksum(rejected.file_checksum)},
+          {"record_count", rejected.record_count},
+          {"checksum", format_checksum(rejected.checksum)}};
+}
+
+RejectedRecords decode_rejected_records(const JsonField& rejected) {
+  return {rejected["path"].get_string(), rejected["size_bytes"].get_unsigned(),
+          rejected["file_checksum"].get_checksum(), rejected["record_count"].get_unsigned(),
+          rejected["checksum"].get_checksum()};
 }
 
 OutputJson encode_membership(const DatasetMembership& dataset) {
@@ -129,6 +176,7 @@ DatasetMembership decode_membership(const JsonField& dataset) {
 }
 
 uint32_t get_format_version(const Manifest& manifest) {
+  if (manifest.text) return kTextManifestFormatVersion;
   if (manifest.dataset && manifest.dataset->supersedes_outputs) {
     return kSupersedingManifestFormatVersion;
   }
@@ -163,8 +211,12 @@ std::string serialize_manifest(const Manifest& manifest) {
   writer.add_member("format_version", get_format_version(manifest));
   writer.add_member("job_id", manifest.job_id);
   if (manifest.dataset) writer.add_member("dataset", encode_membership(*manifest.dataset));
-  writer.add_member("record_size", manifest.record_size);
-  writer.add_member("key", manifest.key);
+  if (manifest.text) {
+    writer.add_member("format", encode_schema(*manifest.text));
+  } else {
+    writer.add_member("record_size", manifest.record_size);
+  }
+  writer.add_member("key", encode_bytes(manifest.key));
   if (!manifest.columns.empty()) writer.add_member("columns", manifest.columns);
   writer.add_member("stable", manifest.stable);
   if (manifest.is_compressed()) {
@@ -172,6 +224,9 @@ std::string serialize_manifest(const Manifest& manifest) {
   }
   writer.add_member("record_count", manifest.record_count);
   writer.add_member("checksum", format_checksum(manifest.checksum));
+  if (manifest.rejected.record_count > 0) {
+    writer.add_member("rejected", encode_rejected_records(manifest.rejected));
+  }
   writer.add_member("program_version", manifest.program_version);
   writer.add_member("submit_time", format_timestamp(manifest.submit_unix_ms));
   writer.add_member("commit_time", format_timestamp(manifest.commit_unix_ms));
@@ -193,7 +248,7 @@ std::string serialize_manifest(const Manifest& manifest) {
   });
   write_urls("removed_sources", manifest.removed_sources, writer);
   writer.add_member("input_warning", encode_bytes(manifest.input_warning));
-  writer.add_member("block_record_count", manifest.block_record_count);
+  writer.add_member(get_block_size_name(manifest.text.has_value()), manifest.block_record_count);
   writer.add_array("checksum_files", manifest.checksum_files.size(), [&](size_t index) {
     return encode_checksum_file(manifest.checksum_files[index]);
   });
@@ -231,12 +286,18 @@ Result<Manifest> parse_manifest(std::string_view content) {
   if (!document.contains("ranges") && !document.contains("job_id")) {
     return make_error(StatusCode::kNotFound, "not a rangesort manifest");
   }
-  RS_RETURN_IF_ERROR(check_format_version(document, kSupersedingManifestFormatVersion));
+  RS_RETURN_IF_ERROR(check_format_version(document, kTextManifestFormatVersion));
   const JsonField root(document, "", error);
   decode_scalars(root, manifest);
   if (root.has_member("dataset")) manifest.dataset = decode_membership(root["dataset"]);
   RS_ASSIGN_OR_RETURN(manifest.compression, decode_compression(root));
   for (const char* name : {"ranges", "input_urls"}) root[name].require_array();
+  if (root.has_member("rejected")) manifest.rejected = decode_rejected_records(root["rejected"]);
+  if (error.ok() && root["format_version"].get_unsigned() == kTextManifestFormatVersion) {
+    Result<text::TextSchema> schema = decode_schema(root["format"], manifest.key);
+    error.Update(schema.status());
+    if (schema.ok()) manifest.text = *std::move(schema);
+  }
   RS_RETURN_IF_ERROR(error);
   if (!manifest.has_block_checksums()) {
     for (ManifestRange& range : manifest.ranges) range.block_digest = 0;

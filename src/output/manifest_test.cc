@@ -23,6 +23,50 @@ TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
       file.SerializeAsString());
 }
 
+Manifest make_text_manifest() {
+  const std::string key = "d\xe9p\xf4t:text,time:int";
+  return {.job_id = "job",
+          .record_size = 1,
+          .key = key,
+          .record_count = 3,
+          .input_list_path = "_inputs.json",
+          .ranges = {{"part-00000.csv", 2, 19, 0, std::string("\1a\0\2", 4),
+                      std::string("\1b\0\1\1", 5), false, 1, 19},
+                     {"part-00001.csv", 1, 14, 0, std::string("\1b\0\2", 4),
+                      std::string("\1b\0\2", 4), true, 2, 14}},
+          .block_record_count = 256 * kKiB,
+          .checksum_files = {{"_checksums-00000.bin", 32, 2}},
+          .text =
+              text::TextSchema{
+                  {text::FormatKind::kCsv, key, ";", false, "NA"}, "d\xe9p\xf4t;time\n", 2},
+          .rejected = {"_rejected.jsonl", 90, 5, 1, 6}};
+}
+
+TEST(ManifestTest, TextOutputRoundTripsInItsOwnVersion) {
+  const std::string content = serialize_manifest(make_text_manifest());
+  EXPECT_EQ(parse_manifest(content).value(), make_text_manifest());
+  const nlohmann::json document = nlohmann::json::parse(content);
+  EXPECT_EQ(document["format_version"], 4);
+  EXPECT_FALSE(document.contains("record_size"));
+}
+
+TEST(ManifestTest, RejectsContradictionsInATextOutput) {
+  const std::pair<std::function<void(Manifest&)>, std::string> test_cases[] = {
+      {[](Manifest& manifest) { manifest.ranges[1].continues_previous = false; }, "contradicts"},
+      {[](Manifest& manifest) { manifest.ranges[0].content_bytes = 20; }, "content_bytes=20"},
+      {[](Manifest& manifest) { manifest.ranges[1].last_key.resize(1025); }, "at most key_size"},
+      {[](Manifest& manifest) { manifest.text->header = "a;time\n"; }, "the header lacks"},
+      {[](Manifest& manifest) { manifest.text->column_count = 3; }, "column_count=3"},
+      {[](Manifest& manifest) { manifest.checksum_files[0].size_bytes = 16; }, "checksum_files"},
+      {[](Manifest& manifest) { manifest.rejected.path = "../other"; }, "must be relative"}};
+  for (const auto& [change, expected_text] : test_cases) {
+    Manifest manifest = make_text_manifest();
+    change(manifest);
+    expect_error(parse_manifest(serialize_manifest(manifest)).status(), StatusCode::kDataLoss,
+                 expected_text);
+  }
+}
+
 TEST(ManifestTest, LateFileDetailsFitIntoTheMemoryLimitOfEarlierReleases) {
   Manifest manifest = make_valid_manifest();
   for (int index = 0; index < 40'000; ++index) {
@@ -89,7 +133,7 @@ TEST(ManifestTest, RejectsEveryTruncation) {
 }
 
 TEST(ManifestTest, DistinguishesNewerAndForeignDocuments) {
-  expect_error(parse_manifest(R"({"format_version": 4, "job_id": "a"})").status(),
+  expect_error(parse_manifest(R"({"format_version": 5, "job_id": "a"})").status(),
                StatusCode::kInvalidArgument, "upgrade");
   EXPECT_TRUE(absl::IsNotFound(parse_manifest(R"({"entries": []})").status()));
   DocumentWriter writer;

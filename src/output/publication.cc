@@ -51,8 +51,6 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                                                      const std::string& publisher_id,
                                                      int64_t commit_unix_ms) {
   const proto::JobRequest& request = job.request();
-  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(request.key(), request.record_size()));
   storage::PublishRequest publication{.output_url = request.output_url(),
                                       .staging_url = job.staging_url(),
                                       .publisher_id = publisher_id};
@@ -77,15 +75,16 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
     const std::string path =
         storage.get_published_path(request.output_url(), file.url(),
                                    format_range_name(index, range_count, request.compression()));
-    const bool continues_previous =
-        index > 0 &&
-        continues_first_field(layout, manifest.ranges.back().last_key, file.first_key());
     manifest.ranges.push_back({path, file.record_count(),
                                proto::get_range_file_bytes(request, file), file.checksum(),
-                               file.first_key(), file.last_key(), continues_previous});
+                               file.first_key(), file.last_key()});
     manifest.record_count += file.record_count();
     manifest.checksum += file.checksum();
     publication.data_files.push_back({file.url(), path, file.version()});
+  }
+  RS_ASSIGN_OR_RETURN(const std::vector<bool> continued_flags, find_continued_ranges(manifest));
+  for (size_t index = 0; index < range_count; ++index) {
+    manifest.ranges[index].continues_previous = continued_flags[index];
   }
   const proto::FileLists lists = proto::get_file_lists(job, job.input_warning());
   manifest.late_files = {lists.late_files().begin(), lists.late_files().end()};

@@ -3,6 +3,7 @@
 
 #include <absl/strings/match.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -18,8 +19,12 @@ inline std::string_view get_output_compression_name(Compression compression) {
   return compression == COMPRESSION_ZSTD ? "zstd" : "none";
 }
 
-inline std::string_view get_output_extension(Compression compression) {
-  return compression == COMPRESSION_ZSTD ? ".dat.zst" : ".dat";
+// By TextFormat::Kind. The first is for records of fixed width.
+inline constexpr std::array<std::string_view, 5> kOutputExtensions = {".dat", ".txt", ".csv",
+                                                                      ".tsv", ".jsonl"};
+
+inline std::string get_output_extension(Compression compression, TextFormat::Kind kind = {}) {
+  return std::string(kOutputExtensions.at(kind)) + (compression == COMPRESSION_ZSTD ? ".zst" : "");
 }
 
 inline uint64_t get_range_file_bytes(const JobRequest& request, const RangeFile& file) {

@@ -11,6 +11,7 @@ inline RecordFormat make_record_format(const JobRequest& request) {
   RecordFormat format;
   format.set_key(request.key());
   format.set_record_size(request.record_size());
+  if (request.has_text_format()) *format.mutable_text_format() = request.text_format();
   return format;
 }
 

@@ -5,7 +5,7 @@
 namespace rangesort::sort {
 
 Result<RecordFormat> RecordFormat::parse(const proto::RecordFormat& message) {
-  if (message.has_rows()) return make_row_format();
+  if (message.has_text_format()) return make_row_format();
   RS_ASSIGN_OR_RETURN(RecordLayout layout,
                       RecordLayout::parse(message.key(), message.record_size()));
   return RecordFormat(std::move(layout));

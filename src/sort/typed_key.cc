@@ -22,6 +22,8 @@ constexpr char kLastNullMarker = 2;
 constexpr size_t kMaxQuotedBytes = 100;
 constexpr size_t kFractionDigitCount = 9;
 constexpr uint32_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr int kSecondBytes = 5;  // They hold the years 0 to 9999.
+constexpr int kNanosecondBytes = 4;
 
 // Indexed by ValueType.
 constexpr std::array<std::string_view, 6> kExpectedForms = {
@@ -193,7 +195,6 @@ std::optional<TimeOfDay> parse_time_of_day(TextScanner& scanner) {
   return time;
 }
 
-// Five bytes of seconds, which hold the years 0 to 9999, and four of nanoseconds.
 bool try_append_instant(std::string_view text, std::string& key) {
   TextScanner scanner(text);
   uint32_t year = 0;
@@ -211,8 +212,8 @@ bool try_append_instant(std::string_view text, std::string& key) {
   if (!date.ok() || !time || !scanner.is_at_end()) return false;
   const std::chrono::seconds seconds =
       std::chrono::sys_days(date).time_since_epoch() + time->seconds;
-  append_big_endian(seconds.count() + (int64_t{1} << 39), 5, key);
-  append_big_endian(time->nanoseconds, 4, key);
+  append_big_endian(seconds.count() + (int64_t{1} << 39), kSecondBytes, key);
+  append_big_endian(time->nanoseconds, kNanosecondBytes, key);
   return true;
 }
 
@@ -260,6 +261,31 @@ void append_float_field(const TypedKeyField& field, double value, std::string& k
   const size_t value_offset = key.size();
   append_float(value, key);
   if (field.descending) complement_suffix(key, value_offset);
+}
+
+std::optional<size_t> measure_key_field(const TypedKeyField& field, std::string_view key) {
+  if (key.empty()) return std::nullopt;
+  if (key[0] != kValueMarker) return 1;
+  const char zero = field.descending ? '\xff' : '\0';
+  size_t last_index = std::string_view::npos;
+  switch (field.type) {
+    case ValueType::kText:
+      last_index = key.find(zero, 1);
+      break;
+    case ValueType::kInt:
+    case ValueType::kDecimal:
+      if (key.size() < 2) break;
+      last_index = (key[1] ^ zero) == 1 ? 1 : key.find(key[1] == zero ? ~zero : zero, 4);
+      break;
+    case ValueType::kFloat:
+      last_index = sizeof(double);
+      break;
+    case ValueType::kTimestamp:
+    case ValueType::kDate:
+      last_index = kSecondBytes + kNanosecondBytes;
+      break;
+  }
+  return last_index < key.size() ? std::optional(last_index + 1) : std::nullopt;
 }
 
 }  // namespace rangesort::sort

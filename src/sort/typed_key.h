@@ -40,4 +40,7 @@ Status append_key_field(const TypedKeyField& field, std::optional<std::string_vi
 // As above, for a field of kFloat whose value is not text.
 void append_float_field(const TypedKeyField& field, double value, std::string& key);
 
+// Returns the size of the field at the start of `key`, or nothing if `key` ends within it.
+std::optional<size_t> measure_key_field(const TypedKeyField& field, std::string_view key);
+
 }  // namespace rangesort::sort

@@ -186,6 +186,26 @@ TEST(TypedKeyTest, ErrorQuotesTheStartOfAValueOnOneLine) {
             "value=\"\\n\\\"" + std::string(98, 'x') + "...\" is not an int, such as -12");
 }
 
+TEST(TypedKeyTest, MeasuresTheFirstFieldUnlessItIsTruncated) {
+  const std::pair<ValueType, Texts> test_cases[] = {
+      {ValueType::kText, {"", "a\0\xff\1"s, kNull}},
+      {ValueType::kDecimal, {"0", "-1e255", "1e255", "-0.0099", "1e-2", "100", kNull}},
+      {ValueType::kFloat, {"0", "-inf", "nan"}},
+      {ValueType::kTimestamp, {"2027-03-01"}}};
+  for (const auto& [type, texts] : test_cases) {
+    for (const bool descending : {false, true}) {
+      const TypedKeyField field = {type, descending, /*nulls_first=*/descending};
+      for (const std::optional<std::string>& text : texts) {
+        const std::string key = encode_key({field}, {text});
+        EXPECT_EQ(measure_key_field(field, key + key), key.size()) << text.value_or("null");
+        for (size_t size = 0; size < key.size(); ++size) {
+          EXPECT_EQ(measure_key_field(field, key.substr(0, size)), std::nullopt);
+        }
+      }
+    }
+  }
+}
+
 TEST(TypedKeyTest, IntegersDoNotPassThroughADouble) {
   EXPECT_THAT(sort_records({{ValueType::kInt}}, {{"9007199254740993"}, {"9007199254740992"}}),
               ElementsAre(1, 0));

@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kSeparatorPrefix = "sep=";
 constexpr std::string_view kUsualDelimiters = ",;\t|";
 constexpr size_t kMaxListedNameCount = 30;

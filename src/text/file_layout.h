@@ -14,6 +14,7 @@
 
 namespace rangesort::text {
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 inline constexpr size_t kFileHeadBytes = 64 * kKiB;
 inline constexpr size_t kMaxHeaderBytes = kMiB;
 

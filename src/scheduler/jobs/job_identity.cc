@@ -14,6 +14,7 @@ using Options = const proto::InputOptions&;
 constexpr RequestField kRequestFields[] = {
     {"key", kRuns},
     {"record_size", kRuns},
+    {"text_format", kRuns},
     {"input_options.record_terminator", kRuns},
     {"input_options.header_bytes", kRuns},
     {"input_options.header_prefix", kRuns},
@@ -47,6 +48,10 @@ constexpr RequestField kRequestFields[] = {
     {"input_options.max_bad_file_count", kNothing, "--max-bad-files",
      [](Options running, Options requested) {
        return running.max_bad_file_count() > requested.max_bad_file_count();
+     }},
+    {"input_options.max_bad_record_count", kNothing, "--max-bad-records",
+     [](Options running, Options requested) {
+       return running.max_bad_record_count() > requested.max_bad_record_count();
      }},
     {"expected_record_count", kNothing},
     {"allow_empty", kNothing},
