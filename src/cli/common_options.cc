@@ -133,6 +133,8 @@ void declare_job(OptionSet& set, CommandOptions& options) {
   set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
   set.add_value({"--compression", "none|zstd", "Compression of the output files (default none)"},
                 job.compression, proto::parse_output_compression);
+  set.add_flag("--trust-upload-checksums", "Do not read the output back from a redundant S3 store",
+               job.trusts_upload_checksums);
   CLI::Option* ranges = set.add_integer(
       {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
       job.range_count, 1, UINT32_MAX);

@@ -87,6 +87,10 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),
                       resolve_url_option("--output", options.output_url));
+  if (options.trusts_upload_checksums && !is_s3_url(request.output_url())) {
+    return make_error(kInvalid, "--trust-upload-checksums needs an S3 URL, but output={}",
+                      request.output_url());
+  }
   RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options, paths));
   request.set_key(layout.format_specification());
   RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
@@ -101,6 +105,7 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     request.set_expected_record_count(*options.expected_record_count);
   }
   request.set_allow_empty(options.allow_empty);
+  request.set_trusts_upload_checksums(options.trusts_upload_checksums);
   request.set_prepare(options.prepare);
   request.set_priority(options.priority);
   return request;

@@ -39,6 +39,7 @@ struct JobOptions {
   int64_t deadline_unix_ms = 0;
   std::optional<uint64_t> expected_record_count;
   bool allow_empty = false;
+  bool trusts_upload_checksums = false;
   bool prepare = false;
   int32_t priority = 0;
 };

@@ -202,9 +202,15 @@ OutputResult prepare_staging(storage::OutputStorage& storage, const proto::JobRe
   if (Status status = storage.prepare_directory(job.staging_url()); !status.ok()) {
     return {.status = std::move(status)};
   }
+  const bool probes_checksums = job.request().trusts_upload_checksums();
+  if (Status status =
+          probes_checksums ? storage.probe_upload_checksums(job.staging_url()) : Status();
+      !status.ok()) {
+    return {.status = std::move(status)};
+  }
   Result<proto::RetainedFiles> retained = output::find_unlogged_publications(storage, job);
   if (!retained.ok()) return {.status = retained.status()};
-  return {.retained_files = *std::move(retained)};
+  return {.retained_files = *std::move(retained), .has_probed_checksums = probes_checksums};
 }
 
 // Whether a staged file is as its reducer left it. `listed_files` are sorted by URL.

@@ -24,6 +24,11 @@ inline constexpr uint32_t kMaxBlockBytes = 256 * kKiB;
 // Returns the number of records in a block of the files that this version writes.
 uint32_t get_block_record_count(uint32_t record_size);
 
+// Returns the size of such a block.
+inline uint64_t get_block_bytes(uint32_t record_size) {
+  return uint64_t{get_block_record_count(record_size)} * record_size;
+}
+
 uint64_t compute_block_checksum(std::span<const std::byte> block, uint64_t block_index,
                                 uint64_t block_digest);
 

@@ -20,6 +20,9 @@ class RawRangeWriter final : public RangeWriter {
   Status finish() override { return file_->finish(); }
   std::string get_version() const override { return file_->get_version(); }
   uint64_t get_stored_bytes() const override { return size_bytes_; }
+  std::optional<uint64_t> get_stored_checksum(uint64_t block_digest) const override {
+    return block_digest;
+  }
 
  private:
   const std::unique_ptr<storage::PendingFile> file_;

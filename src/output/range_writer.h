@@ -49,6 +49,8 @@ class RangeWriter {
   // Require: finish() has succeeded.
   virtual std::string get_version() const = 0;
   virtual uint64_t get_stored_bytes() const = 0;
+  // Returns RangeFile.stored_checksum, given the `block_digest` of the records.
+  virtual std::optional<uint64_t> get_stored_checksum(uint64_t block_digest) const = 0;
 
  protected:
   explicit RangeWriter(const Options& options)

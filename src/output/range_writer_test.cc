@@ -40,10 +40,12 @@ class RangeWriterTest : public testing::Test {
     }
     RS_RETURN_IF_ERROR(writer->finish());
     EXPECT_EQ(writer->get_stored_bytes(), std::filesystem::file_size(path_));
+    stored_checksum_ = writer->get_stored_checksum(/*block_digest=*/0);
     std::ifstream file(path_, std::ios::binary);
     return std::string(std::istreambuf_iterator<char>(file), {});
   }
 
+  std::optional<uint64_t> stored_checksum_;  // Of the last file.
   const std::string path_ = std::filesystem::temp_directory_path() / generate_random_id();
   const AlignedBuffer buffer_ = AlignedBuffer::allocate(kMiB + kEncoderWorkspaceBytes).value();
 };
@@ -68,6 +70,19 @@ TEST_F(RangeWriterTest, BoundedSegmentsGiveTheFileOfOneExactSegment) {
           << "record_size=" << record_size << " size_bytes=" << content.size();
     }
   }
+}
+
+TEST_F(RangeWriterTest, OnlyFramesOfTheEncoderGetAStoredChecksum) {
+  std::string content(3'000'000, 'a');
+  const std::string stored = write_file(proto::COMPRESSION_ZSTD, 100, {content}, {}).value();
+  BlockHasher hasher(get_block_bytes(100));
+  hasher.add_bytes(std::as_bytes(std::span(stored)));
+  EXPECT_EQ(stored_checksum_, hasher.compute_digest());
+
+  test_records::Random random;
+  for (char& byte : content) byte = static_cast<char>(random());
+  ASSERT_TRUE(write_file(proto::COMPRESSION_ZSTD, 100, {content}, {}).ok());
+  EXPECT_EQ(stored_checksum_, std::nullopt);
 }
 
 TEST_F(RangeWriterTest, SegmentBeyondItsBoundFailsAndLeavesNoFile) {

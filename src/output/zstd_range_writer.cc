@@ -90,7 +90,8 @@ class ZstdRangeWriter final : public RangeWriter {
             take_prefix(workspace, kMaxBlockBytes)
                 .first(size_t{get_block_record_count(options.record_size)} * options.record_size)),
         frame_(workspace.last(compression::get_max_frame_bytes(kMaxBlockBytes))),
-        encoder_(workspace.first(workspace.size() - frame_.size()), kMaxBlockBytes) {}
+        encoder_(workspace.first(workspace.size() - frame_.size()), kMaxBlockBytes),
+        stored_hasher_(get_block_bytes(options.record_size)) {}
 
   Status append_records(const storage::FileSegment& records,
                         std::span<std::byte> spare_memory) override {
@@ -123,6 +124,12 @@ class ZstdRangeWriter final : public RangeWriter {
 
   std::string get_version() const override { return file_->get_version(); }
   uint64_t get_stored_bytes() const override { return stored_bytes_; }
+  std::optional<uint64_t> get_stored_checksum(uint64_t) const override {
+    if (!stored_hasher_) return std::nullopt;
+    BlockHasher hasher = *stored_hasher_;
+    hasher.add_bytes(std::as_bytes(std::span(seek_table_)));
+    return hasher.compute_digest();
+  }
 
  private:
   Status check_appended_size() const {
@@ -144,7 +151,11 @@ class ZstdRangeWriter final : public RangeWriter {
 
   // Is empty before the last frame.
   std::span<const std::byte> get_final_seek_table() {
-    if (has_all_frames()) seek_table_ = compression::encode_seek_table(frame_sizes_);
+    if (!has_all_frames()) return {};
+    seek_table_ = compression::encode_seek_table(frame_sizes_);
+    // The read-back may only hash the table.
+    RS_CHECK(compression::parse_seek_table(std::as_bytes(std::span(seek_table_))).value() ==
+             frame_sizes_);
     return std::as_bytes(std::span(seek_table_));
   }
 
@@ -166,6 +177,7 @@ class ZstdRangeWriter final : public RangeWriter {
     const bool is_smaller = frame.size() < content.size() - content.size() / kMinSavingDivisor;
     incompressible_count_ = is_smaller ? 0 : incompressible_count_ + 1;
     add_frame_size(frame.size());
+    if (stored_hasher_) stored_hasher_->add_bytes(frame);
     const bool exceeds_buffer = spilled_bytes_ > 0 || !file_->can_buffer(frame.size());
     if (exceeds_buffer && !has_all_frames() &&
         spilled_bytes_ + frame.size() <= spare_memory_.size()) {
@@ -179,6 +191,7 @@ class ZstdRangeWriter final : public RangeWriter {
   // Requires: no records are pending, and `reader` has those of the next frame.
   Status append_uncompressed_frames(SegmentReader& reader) {
     incompressible_count_ = 0;
+    stored_hasher_.reset();
     const std::span<const std::byte> spilled_frames = take_spilled_frames();
     const uint64_t start_offset_bytes = reader.get_offset_bytes();
     const uint64_t end_framed_bytes = framed_bytes_ + reader.get_remaining_bytes();
@@ -235,6 +248,8 @@ class ZstdRangeWriter final : public RangeWriter {
   const std::span<std::byte> content_;  // One block of records.
   const std::span<std::byte> frame_;
   compression::FrameEncoder encoder_;
+  // Of the frames as the encoder returned them. Absent once there is one that libzstd has not seen.
+  std::optional<BlockHasher> stored_hasher_;
 
   uint64_t appended_bytes_ = 0;
   uint64_t framed_bytes_ = 0;  // The content of frame_sizes_.

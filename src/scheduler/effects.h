@@ -114,6 +114,7 @@ struct OutputResult {
   // With kPublished, if the log lacks the commit: see output::read_published_job.
   std::optional<proto::JobRecord> published_job;
   proto::RetainedFiles retained_files;          // Set by kPrepare.
+  bool has_probed_checksums = false;            // Likewise: the store has refused wrong ones.
   std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
   input::InputListing listing;                  // Set by kListInput.
   // Set by kListInput if all files are mapped: the URLs to skip, or the refusal of a duplicate.

@@ -56,6 +56,13 @@ class OutputStorage : public Storage {
   // if publish cannot create it (a regular file or a mount point). Call it before any work.
   virtual Status check_output_unused(const std::string& output_url) = 0;
 
+  // Returns kInvalidArgument unless the storage refuses uploads to `staging_url` that have a wrong
+  // checksum.
+  virtual Status probe_upload_checksums(const std::string& staging_url) {
+    return make_storage_error(StatusCode::kInvalidArgument, staging_url,
+                              "the storage has no upload checksums");
+  }
+
   // Combines check_output_unused and list_files of `staging_url`. S3 needs one listing for both.
   virtual Result<std::vector<FileInfo>> list_staged_files(const std::string& output_url,
                                                           const std::string& staging_url) {

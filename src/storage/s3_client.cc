@@ -42,7 +42,7 @@ bool is_throttling(unsigned http_status, std::string_view error_code) {
          error_code.ends_with("ThrottlingException");
 }
 
-StatusCode classify_reply(const S3Response& response) {
+StatusCode classify_reply(const S3Request& request, const S3Response& response) {
   const unsigned http_status = response.http.status_code;
   const std::string error_code = response.get_field("Code");
   // MinIO reports a volume that fills during a write as an internal error.
@@ -51,9 +51,10 @@ StatusCode classify_reply(const S3Response& response) {
                                         absl::StrContains(message, "disk quota exceeded"))) {
     return StatusCode::kResourceExhausted;
   }
+  if (error_code == "BadDigest" || error_code == "XAmzContentChecksumMismatch") {
+    return request.has_wrong_checksum ? StatusCode::kDataLoss : StatusCode::kUnavailable;
+  }
   static constexpr std::pair<std::string_view, StatusCode> kCodes[] = {
-      {"BadDigest", StatusCode::kUnavailable},
-      {"XAmzContentChecksumMismatch", StatusCode::kUnavailable},
       {"IncompleteBody", StatusCode::kUnavailable},
       {"RequestTimeout", StatusCode::kUnavailable},
       {"ConditionalRequestConflict", StatusCode::kUnavailable},
@@ -260,7 +261,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
     return mark_throttled(
         make_request_error(StatusCode::kUnavailable, describe_reply(response, settings_.region)));
   }
-  StatusCode code = classify_reply(response);
+  StatusCode code = classify_reply(request, response);
   if (code == StatusCode::kPermissionDenied &&
       credentials_->handle_refusal(credentials, error_code)) {
     code = StatusCode::kUnavailable;

@@ -35,6 +35,8 @@ struct S3Request {
   // False for the few requests that must not queue behind others while the store throttles.
   bool is_paced = true;
   bool is_best_effort = false;  // One attempt, with a short timeout.
+  // The store's refusal of the body's checksum is expected, and is kDataLoss without a retry.
+  bool has_wrong_checksum = false;
 };
 
 struct S3Response {

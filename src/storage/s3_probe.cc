@@ -53,18 +53,43 @@ Status check_conditional_upload(S3Client& client, const std::string& url) {
                             "which an atomic commit requires");
 }
 
-}  // namespace
+Status check_checksum_refusal(S3Client& client, const std::string& url, bool is_part) {
+  Status status = upload_with_wrong_checksum(client, url, kProbeContent, is_part);
+  if (absl::IsDataLoss(status)) return {};
+  RS_RETURN_IF_ERROR(status);
+  return make_storage_error(StatusCode::kInvalidArgument, get_parent_url(url),
+                            "the store accepted a wrong checksum in {}, so it cannot be used with "
+                            "--trust-upload-checksums",
+                            is_part ? "UploadPart" : "PutObject");
+}
 
-Status probe_store(S3Client& client, const std::string& directory_url, bool is_output) {
+// Calls `run_checks` with the URL of a new object, and deletes that afterwards.
+Status run_probe(S3Client& client, const std::string& directory_url,
+                 const std::function<Status(const std::string& url)>& run_checks) {
   const std::string url = join_url(directory_url, ".probe-" + generate_random_id());
-  Status status = check_streamed_put(client, url);
-  if (status.ok()) status = check_conditional_put(client, url);
-  if (status.ok() && is_output) status = check_conditional_upload(client, url);
+  const Status status = run_checks(url);
   const Status delete_status =
       client
           .send_request({.http = {.method = "DELETE"}, .url = url, .is_best_effort = !status.ok()})
           .status();
   return status.ok() ? ignore_not_found(delete_status) : status;
+}
+
+}  // namespace
+
+Status probe_store(S3Client& client, const std::string& directory_url, bool is_output) {
+  return run_probe(client, directory_url, [&](const std::string& url) -> Status {
+    RS_RETURN_IF_ERROR(check_streamed_put(client, url));
+    RS_RETURN_IF_ERROR(check_conditional_put(client, url));
+    return is_output ? check_conditional_upload(client, url) : Status();
+  });
+}
+
+Status probe_checksum_verification(S3Client& client, const std::string& directory_url) {
+  return run_probe(client, directory_url, [&](const std::string& url) -> Status {
+    RS_RETURN_IF_ERROR(check_checksum_refusal(client, url, /*is_part=*/false));
+    return check_checksum_refusal(client, url, /*is_part=*/true);
+  });
 }
 
 }  // namespace rangesort::storage

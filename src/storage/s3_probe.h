@@ -12,4 +12,8 @@ namespace rangesort::storage {
 // `is_output` also on a multipart upload.
 Status probe_store(S3Client& client, const std::string& directory_url, bool is_output);
 
+// Likewise. Returns kInvalidArgument unless the store refuses a wrong checksum, of an object and of
+// a part.
+Status probe_checksum_verification(S3Client& client, const std::string& directory_url);
+
 }  // namespace rangesort::storage

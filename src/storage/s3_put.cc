@@ -51,7 +51,8 @@ S3Request StreamedBody::make_put_request(const std::string& url) {
                    .stream_body = [this](HttpStream& stream) { return write_body(stream); },
                    .streamed_body_bytes = encoded_bytes,
                    .stop_token = segment_.stop_token},
-          .url = url};
+          .url = url,
+          .has_wrong_checksum = has_wrong_checksum_};
 }
 
 std::string StreamedBody::get_checksum() const { return format_checksum(checksum_); }
@@ -67,7 +68,7 @@ Status StreamedBody::write_body(HttpStream& stream) {
                                workspace_.first(std::min(workspace_.size(), kChunkBytes))));
     RS_RETURN_IF_ERROR(write_chunks(stream, workspace_.first(size_bytes)));
   }
-  return stream.write_fully(format_trailer(size_bytes_, checksum_));
+  return stream.write_fully(format_trailer(size_bytes_, checksum_ ^ (has_wrong_checksum_ ? 1 : 0)));
 }
 
 Status StreamedBody::write_chunks(HttpStream& stream, std::span<const std::byte> content) {

@@ -24,6 +24,9 @@ class StreamedBody {
         workspace_(workspace),
         size_bytes_(prefix.size() + segment.size_bytes) {}
 
+  // For a probe of the store. Call it before make_put_request.
+  void use_wrong_checksum() { has_wrong_checksum_ = true; }
+
   // This object must outlive the result.
   S3Request make_put_request(const std::string& url);
 
@@ -40,6 +43,7 @@ class StreamedBody {
   uint64_t size_bytes_;
   uint64_t sent_bytes_ = 0;
   uint32_t checksum_ = 0;
+  bool has_wrong_checksum_ = false;
 };
 
 }  // namespace rangesort::storage

@@ -378,6 +378,10 @@ Status S3Storage::abort_marked_uploads(const std::string& url) {
                                      : url.substr(0, url.size() - kUploadMarkerSuffix.size()));
 }
 
+Status S3Storage::probe_upload_checksums(const std::string& staging_url) {
+  return probe_checksum_verification(*client_, staging_url);
+}
+
 Status S3Storage::prepare_directory(const std::string& directory_url) {
   const bool is_output = is_staging_url(directory_url);
   const std::pair bucket(get_s3_bucket(directory_url), is_output);

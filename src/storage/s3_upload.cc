@@ -96,6 +96,14 @@ class Upload final : public BufferedPendingFile {
     return complete_upload(std::move(completion));
   }
 
+  Status send_with_wrong_checksum(std::string_view content, bool is_part) {
+    if (is_part) RS_RETURN_IF_ERROR(create_upload());
+    const FileSegment empty_segment;
+    StreamedBody body(std::as_bytes(std::span(content)), empty_segment, {});
+    body.use_wrong_checksum();
+    return send_body(body);
+  }
+
   std::string get_version() const override { return absl::StrReplaceAll(etag_, {{"\"", ""}}); }
 
  private:
@@ -224,6 +232,12 @@ Status complete_conditional_upload(S3Client& client, S3Request conditions, std::
                                    const std::function<Status()>& check_permission) {
   Upload upload(client, conditions.url, content.size(), {}, std::move(marker_url));
   return upload.send_if_absent(std::move(conditions), content, check_permission);
+}
+
+Status upload_with_wrong_checksum(S3Client& client, const std::string& url,
+                                  std::string_view content, bool is_part) {
+  Upload upload(client, url, content.size(), {}, url + std::string(kUploadMarkerSuffix));
+  return upload.send_with_wrong_checksum(content, is_part);
 }
 
 Status abort_uploads(S3Client& client, const std::string& url) {

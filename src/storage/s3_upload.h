@@ -23,6 +23,11 @@ Status complete_conditional_upload(S3Client& client, S3Request conditions, std::
                                    std::string marker_url,
                                    const std::function<Status()>& check_permission = {});
 
+// Sends `content` with a wrong checksum, as an object or as a part of an upload that is then
+// aborted. Returns kDataLoss if the store refuses it for that reason.
+Status upload_with_wrong_checksum(S3Client& client, const std::string& url,
+                                  std::string_view content, bool is_part);
+
 // Aborts every unfinished multipart upload of `url`. Returns kUnavailable if one stays listed.
 Status abort_uploads(S3Client& client, const std::string& url);
 

@@ -76,6 +76,7 @@ proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Par
   request.clear_deadline_unix_ms();
   request.clear_expected_record_count();
   request.clear_allow_empty();
+  request.clear_trusts_upload_checksums();
   request.clear_prepare();
   request.clear_priority();
   return request;
@@ -103,6 +104,7 @@ proto::JobRequest make_listing_request(const PartitionTarget& target,
   erase_values(*request.mutable_input_urls(), target.foreign_input_urls);
   request.set_deadline_unix_ms(given.deadline_unix_ms());
   request.set_priority(given.priority());
+  request.set_trusts_upload_checksums(given.trusts_upload_checksums());
   request.set_prepare(target.is_preparation);
   request.set_allow_empty(has_outputs || given.allow_empty());
   request.mutable_dataset()->set_partition(target.name);

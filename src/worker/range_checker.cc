@@ -16,9 +16,8 @@ Status make_order_error(uint64_t record_index) {
 
 RangeChecker::RangeChecker(sort::RecordFormat format)
     : format_(std::move(format)),
-      state_{.block_hasher = output::BlockHasher(
-                 uint64_t{output::get_block_record_count(format_.get_unit_size())} *
-                 format_.get_unit_size())} {
+      state_{.block_hasher =
+                 output::BlockHasher(output::get_block_bytes(format_.get_unit_size()))} {
   if (format_.has_rows()) return;
   key_words_ = sort::make_key_words(format_.get_layout(), sizeof(uint64_t));
   contiguous_key_ = sort::ContiguousKey::create(format_.get_layout());

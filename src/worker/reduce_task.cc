@@ -230,8 +230,12 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
       *result.mutable_range_file(),
       attach_failure_cause(merger.get_checker().describe_file(*storage, url, task.range_count()),
                            ErrorSource::kOutput));
-  result.mutable_range_file()->set_version(writer->get_version());
-  result.mutable_range_file()->set_stored_bytes(writer->get_stored_bytes());
+  proto::RangeFile& file = *result.mutable_range_file();
+  file.set_version(writer->get_version());
+  file.set_stored_bytes(writer->get_stored_bytes());
+  if (const std::optional<uint64_t> checksum = writer->get_stored_checksum(file.block_digest())) {
+    file.set_stored_checksum(*checksum);
+  }
   return inject_fault("reduce.done", url);
 }
 

@@ -1,5 +1,8 @@
 #include "worker/verify_task.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/fault_injection.h"
 #include "base/sizes.h"
 #include "input/input_errors.h"
@@ -17,6 +20,9 @@
 namespace rangesort::worker {
 namespace {
 
+// A larger request saves no time, and reports its progress later.
+constexpr uint64_t kMaxReadBytes = 32 * kMiB;
+
 // The store has accepted this object, so a refused request for its attributes is an outage.
 Result<proto::InputFile> pin_accepted_file(const std::string& url) {
   Result<proto::InputFile> file = storage::pin_file(url);
@@ -28,34 +34,46 @@ Result<proto::InputFile> pin_accepted_file(const std::string& url) {
   return file;
 }
 
-// Returns the scan of the file at its present version, which the commit compares afterwards.
-Result<proto::ScanTask> create_scan_task(const proto::VerifyTask& task) {
-  const proto::RangeFile& expected = task.file();
-  const bool is_compressed = task.compression() != proto::COMPRESSION_NONE;
-  const uint32_t record_size = task.format().record_size();
-  const uint64_t content_bytes = proto::get_record_bytes(expected, record_size);
-  const uint64_t stored_bytes = is_compressed ? expected.stored_bytes() : content_bytes;
-  RS_ASSIGN_OR_RETURN(proto::InputFile file, pin_accepted_file(expected.url()));
-  if (file.size_bytes() != stored_bytes) {
-    return make_path_error(StatusCode::kDataLoss, file.url(),
-                           "path={} has size_bytes={}, expected size_bytes={}", file.url(),
-                           file.size_bytes(), stored_bytes);
+// Compares the bytes as they are stored, without decoding them.
+Status verify_stored_bytes(storage::Storage& storage, const proto::InputFile& file,
+                           const proto::RangeFile& expected, uint64_t block_bytes,
+                           std::span<std::byte> buffer, TaskContext& context) {
+  output::BlockHasher hasher(block_bytes);
+  context.set_remaining_bytes(file.size_bytes());
+  for (uint64_t offset = 0; offset < file.size_bytes();) {
+    const std::span<std::byte> part =
+        buffer.first(std::min({buffer.size(), kMaxReadBytes, file.size_bytes() - offset}));
+    size_t hashed_bytes = 0;
+    const auto hash_filled_bytes = [&](size_t filled_bytes) {
+      if (filled_bytes <= hashed_bytes) return;  // The read has started over.
+      hasher.add_bytes(part.first(filled_bytes).subspan(std::exchange(hashed_bytes, filled_bytes)));
+    };
+    RS_RETURN_IF_ERROR(
+        storage.read_range(storage::make_file_info(file), offset, part, hash_filled_bytes));
+    hash_filled_bytes(part.size());
+    RS_RETURN_IF_ERROR(context.add_progress(part.size()));
+    offset += part.size();
   }
-  file.set_size_bytes(content_bytes);
-  file.set_compression(task.compression());
-  if (is_compressed) file.set_compressed_bytes(stored_bytes);
-  proto::ScanTask scan;
-  *scan.add_extents() = storage::make_extent(file, 0, content_bytes);
-  scan.set_record_size(record_size);
-  scan.set_block_bytes(uint64_t{output::get_block_record_count(record_size)} * record_size);
-  return scan;
+  const uint64_t checksum = hasher.compute_digest();
+  if (checksum == expected.stored_checksum()) return {};
+  return make_path_error(
+      StatusCode::kDataLoss, expected.url(),
+      "the stored bytes of path={} have checksum={:016x}, expected checksum={:016x}",
+      expected.url(), checksum, expected.stored_checksum());
 }
 
-Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
-                   std::span<std::byte> buffer, TaskContext& context) {
+// Decodes the file, and compares the checksums of its records.
+Status verify_records(const proto::VerifyTask& task, proto::InputFile file, uint64_t block_bytes,
+                      std::span<std::byte> buffer, TaskContext& context) {
   const proto::RangeFile& expected = task.file();
-  RS_RETURN_IF_ERROR(inject_fault("verify.start", expected.url()));
-  RS_ASSIGN_OR_RETURN(const proto::ScanTask scan, create_scan_task(task));
+  const uint32_t record_size = task.format().record_size();
+  if (task.compression() != proto::COMPRESSION_NONE) file.set_compressed_bytes(file.size_bytes());
+  file.set_size_bytes(proto::get_record_bytes(expected, record_size));
+  file.set_compression(task.compression());
+  proto::ScanTask scan;
+  *scan.add_extents() = storage::make_extent(file, 0, file.size_bytes());
+  scan.set_record_size(record_size);
+  scan.set_block_bytes(block_bytes);
   proto::TaskResult result;
   RS_RETURN_IF_ERROR(tools::execute_scan_task(
       scan, buffer, {}, result, std::bind_front(&TaskContext::set_progress, &context)));
@@ -63,18 +81,41 @@ Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
   if (!found.corruption().empty()) {
     return make_path_error(StatusCode::kDataLoss, expected.url(), "{}", found.corruption());
   }
-  if (found.checksum() != expected.checksum() ||
-      (expected.has_block_digest() && found.block_digest() != expected.block_digest())) {
-    return make_path_error(StatusCode::kDataLoss, expected.url(),
-                           "path={} has checksum={:016x} block_digest={:016x}, expected "
-                           "checksum={:016x} block_digest={:016x}",
-                           expected.url(), found.checksum(), found.block_digest(),
-                           expected.checksum(), expected.block_digest());
+  if (found.checksum() == expected.checksum() &&
+      (!expected.has_block_digest() || found.block_digest() == expected.block_digest())) {
+    return {};
   }
+  return make_path_error(StatusCode::kDataLoss, expected.url(),
+                         "path={} has checksum={:016x} block_digest={:016x}, expected "
+                         "checksum={:016x} block_digest={:016x}",
+                         expected.url(), found.checksum(), found.block_digest(),
+                         expected.checksum(), expected.block_digest());
+}
+
+// Reads the file at its present version, which the commit compares afterwards.
+Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
+                   std::span<std::byte> buffer, TaskContext& context) {
+  const proto::RangeFile& expected = task.file();
+  RS_RETURN_IF_ERROR(inject_fault("verify.start", expected.url()));
+  const uint32_t record_size = task.format().record_size();
+  const uint64_t content_bytes = proto::get_record_bytes(expected, record_size);
+  const uint64_t stored_bytes =
+      task.compression() == proto::COMPRESSION_NONE ? content_bytes : expected.stored_bytes();
+  RS_ASSIGN_OR_RETURN(const proto::InputFile file, pin_accepted_file(expected.url()));
+  if (file.size_bytes() != stored_bytes) {
+    return make_path_error(StatusCode::kDataLoss, file.url(),
+                           "path={} has size_bytes={}, expected size_bytes={}", file.url(),
+                           file.size_bytes(), stored_bytes);
+  }
+  const uint64_t block_bytes = output::get_block_bytes(record_size);
+  RS_RETURN_IF_ERROR(
+      expected.has_stored_checksum()
+          ? verify_stored_bytes(storage, file, expected, block_bytes, buffer, context)
+          : verify_records(task, file, block_bytes, buffer, context));
   if (!expected.has_block_checksums_url()) return {};
-  const uint64_t block_count = divide_rounding_up(scan.extents(0).size_bytes(), scan.block_bytes());
-  return output::verify_staged_checksums(storage, expected,
-                                         block_count * output::kBlockChecksumBytes);
+  return output::verify_staged_checksums(
+      storage, expected,
+      divide_rounding_up(content_bytes, block_bytes) * output::kBlockChecksumBytes);
 }
 
 // MinIO answers a GET of a corrupt object as in an outage, so only other requests show the

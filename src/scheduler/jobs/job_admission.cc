@@ -446,6 +446,12 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
                       "differs in {}: pass the same, or cancel that job",
                       request.output_url(), job.job_id(), option);
   }
+  if (job.request().trusts_upload_checksums() && !request.trusts_upload_checksums()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is in use by job_id={}, which will not read it back: pass "
+                      "--trust-upload-checksums too, or cancel that job",
+                      request.output_url(), job.job_id());
+  }
   add_ranges_notice(job, submission);
   add_columns_notice(job, submission);
   update_late_files(job, job, submission);

@@ -62,6 +62,7 @@ constexpr RequestField kRequestFields[] = {
     {"deadline_unix_ms", kNothing},
     {"expected_worker_count", kNothing},
     {"stops_with_client", kNothing},
+    {"trusts_upload_checksums", kNothing},
     {"prepare", kNothing},
     {"priority", kNothing},
 };

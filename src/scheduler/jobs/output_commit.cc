@@ -91,7 +91,10 @@ std::vector<uint32_t> OutputCommit::advance() {
   }
   if (state_ == State::kPreparing) {
     const auto result = context.poll_output_operation(job, Kind::kPrepare);
-    if (result && handle_result(*result)) state_ = State::kStaging;
+    if (result && handle_result(*result)) {
+      state_ = State::kStaging;
+      has_probed_checksums_ = result->has_probed_checksums;
+    }
     if (state_ == State::kStaging && proto::has_lost_decided_range(job)) {
       withdraw_commit(/*clears_committed_urls=*/false);
     }
@@ -100,6 +103,11 @@ std::vector<uint32_t> OutputCommit::advance() {
   const bool awaits_command =
       job.request().stops_with_client() && !job.commit_decided() && !context.has_client();
   if (state_ == State::kStaging && job.phase() == proto::COMMIT && !awaits_command) {
+    if (job.request().trusts_upload_checksums() && has_probed_checksums_) {
+      for (const auto& [index, file] : job.accepted_files()) {
+        if (file.has_stored_checksum()) verified_urls_.insert(file.url());
+      }
+    }
     verification_.emplace(
         job_, verified_urls_, damage_,
         /*may_miss_staging=*/missed_staging_count_ < kPolicy.max_revocations_per_range);

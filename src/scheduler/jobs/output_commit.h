@@ -74,6 +74,7 @@ class OutputCommit {
   Duration max_check_age_ = kPolicy.max_check_age;
   std::optional<proto::JobRecord> published_job_;
   proto::LateFiles late_files_;  // Of the last check.
+  bool has_probed_checksums_ = false;
   std::set<std::string> verified_urls_;
   RangeDamage damage_;  // Of the ranges to revoke after the next check.
   // The last verification has ended at an absent staging directory, so the check cannot commit.
