@@ -17,7 +17,7 @@ namespace rangesort::worker {
 
 // Sorts one run of fixed-width records, which arrive in loads of memory. If there are several
 // loads, each is spilled as a sorted chunk, and the chunks are merged. Errors have a failure cause.
-class RunSorter {
+class RunSorter final : public RunBuilder {
  public:
   struct Options {
     const ActiveRunSet& run_set;
@@ -46,12 +46,8 @@ class RunSorter {
     chunks_.clear();
   }
 
-  // Optional. Does a part of the work of write_run, for which no cuts are needed.
-  void start_sort();
-
-  // Returns a file with the name and the annotation of `expected`, or an error if its records do
-  // not have that count and checksum. Requires: the last load has records.
-  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected);
+  void start_sort() override;
+  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected) override;
 
  private:
   Status spill_load();

@@ -31,6 +31,20 @@ struct SortedFileOptions {
   std::function<void(Activity)> set_activity;
 };
 
+// Has the records of one run.
+class RunBuilder {
+ public:
+  virtual ~RunBuilder() = default;
+
+  // Optional. Does a part of the work of write_run, for which no cuts are needed.
+  virtual void start_sort() = 0;
+
+  // Returns a file with the name and the annotation of `expected`, or an error if its records do
+  // not have that count and checksum. Call it once. Requires: the last load has records.
+  virtual Result<SortedFile> write_run(const run::RunPlan& plan,
+                                       const run::RunSummary& expected) = 0;
+};
+
 // Both take the name and the annotation from `summary`, and expect its record_count or row_bytes.
 // `staging` is as for run::write_run.
 Result<SortedFile> write_sorted_file(const SortedFileOptions& options, const run::RunPlan& plan,
