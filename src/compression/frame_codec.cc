@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "base/sizes.h"
+#include "compression/frame_format.h"
 
 namespace rangesort::compression {
 namespace {
@@ -18,20 +19,11 @@ constexpr int kLevel = 1;
 // journal/reduce-cost.md.
 constexpr int kHashLog = 12;
 
-// RFC 8878, section 3.1.1.1.1: a content size of 4 bytes, a single segment, and a checksum.
-constexpr unsigned char kFrameDescriptor = 0b1010'0100;
-// RFC 8878, section 3.1.1.2: a block header is the size, type 0 for raw, and a flag for the last.
-constexpr int kBlockSizeShift = 3;
-constexpr size_t kMagicBytes = 4;
-constexpr size_t kContentSizeBytes = 4;
-constexpr size_t kBlockHeaderBytes = 3;
-constexpr size_t kChecksumBytes = 4;
-
 }  // namespace
 
 size_t get_max_frame_bytes(size_t content_bytes) { return ZSTD_compressBound(content_bytes); }
 
-FrameEncoder::FrameEncoder(std::span<std::byte> workspace, size_t max_content_bytes)
+LibraryFrameEncoder::LibraryFrameEncoder(std::span<std::byte> workspace, size_t max_content_bytes)
     : context_(ZSTD_initStaticCCtx(workspace.data(), workspace.size())) {
   RS_CHECK(context_ != nullptr && ZSTD_estimateCCtxSize_usingCParams(ZSTD_getCParams(
                                       kLevel, max_content_bytes, 0)) <= workspace.size());
@@ -41,8 +33,8 @@ FrameEncoder::FrameEncoder(std::span<std::byte> workspace, size_t max_content_by
   RS_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context_, ZSTD_c_checksumFlag, 1)) == 0);
 }
 
-Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const std::byte> content,
-                                                              std::span<std::byte> output) {
+Result<std::span<const std::byte>> LibraryFrameEncoder::encode_frame(
+    std::span<const std::byte> content, std::span<std::byte> output) {
   const size_t size_bytes =
       ZSTD_compress2(context_, output.data(), output.size(), content.data(), content.size());
   if (ZSTD_isError(size_bytes) == 0) return output.first(size_bytes);
@@ -52,22 +44,21 @@ Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const st
 
 RawFrameEncoder::RawFrameEncoder(uint32_t record_size)
     : record_size_(record_size),
-      max_block_bytes_(size_t{ZSTD_BLOCKSIZE_MAX} / record_size * record_size) {}
+      max_block_bytes_(kMaxBlockContentBytes / record_size * record_size) {}
 
 size_t RawFrameEncoder::get_frame_bytes(size_t content_bytes) const {
-  return kMagicBytes + sizeof kFrameDescriptor + kContentSizeBytes + content_bytes +
+  return kFramePrefixBytes + kContentSizeBytes + content_bytes +
          divide_rounding_up(content_bytes, max_block_bytes_) * kBlockHeaderBytes + kChecksumBytes;
 }
 
-void RawFrameEncoder::add_field(uint32_t value, size_t size_bytes) {
+void RawFrameEncoder::add_field(uint64_t value, size_t size_bytes) {
   for (; size_bytes > 0; --size_bytes, value >>= CHAR_BIT) {
     fields_.push_back(static_cast<std::byte>(value));
   }
 }
 
 void RawFrameEncoder::start_frame(size_t content_bytes) {
-  add_field(ZSTD_MAGICNUMBER, kMagicBytes);
-  add_field(kFrameDescriptor, sizeof kFrameDescriptor);
+  add_field(kFramePrefix, kFramePrefixBytes);
   add_field(content_bytes, kContentSizeBytes);
   XXH64_reset(&checksum_, 0);
   content_bytes_ = content_bytes;
@@ -76,7 +67,7 @@ void RawFrameEncoder::start_frame(size_t content_bytes) {
 
 void RawFrameEncoder::start_block() {
   block_bytes_ = std::min(content_bytes_, max_block_bytes_);
-  add_field(block_bytes_ << kBlockSizeShift | (block_bytes_ == content_bytes_ ? 1 : 0),
+  add_field(make_block_header(BlockType::kRaw, block_bytes_, block_bytes_ == content_bytes_),
             kBlockHeaderBytes);
 }
 

@@ -17,15 +17,15 @@ struct ZSTD_DCtx_s;
 
 namespace rangesort::compression {
 
-// Returns a bound of the size of a frame from FrameEncoder or RawFrameEncoder.
+// Returns a bound of the size of a frame from any encoder of this directory.
 size_t get_max_frame_bytes(size_t content_bytes);
 
-// Allocates no memory. Not thread-safe.
-class FrameEncoder {
+// Encodes with libzstd. Allocates no memory. Not thread-safe.
+class LibraryFrameEncoder {
  public:
   // `workspace` is 8-byte aligned and outlives the encoder. Requires that it is large enough for
   // frames of `max_content_bytes`.
-  FrameEncoder(std::span<std::byte> workspace, size_t max_content_bytes);
+  LibraryFrameEncoder(std::span<std::byte> workspace, size_t max_content_bytes);
 
   // Returns the frame, a prefix of `output`, which holds get_max_frame_bytes.
   Result<std::span<const std::byte>> encode_frame(std::span<const std::byte> content,
@@ -53,7 +53,7 @@ class RawFrameEncoder {
   Result<size_t> produce_bytes(std::span<std::byte> space, const ContentSource& produce_content);
 
  private:
-  void add_field(uint32_t value, size_t size_bytes);
+  void add_field(uint64_t value, size_t size_bytes);
   void start_block();
 
   uint32_t record_size_;

@@ -8,6 +8,7 @@
 #include "base/s3_limits.h"
 #include "base/zstd_limits.h"
 #include "compression/frame_codec.h"
+#include "compression/frame_encoder.h"
 #include "compression/seek_table.h"
 #include "output/block_checksums.h"
 #include "storage/storage_errors.h"
@@ -16,6 +17,8 @@ namespace rangesort::output {
 namespace {
 
 using ByteSpans = std::vector<std::span<const std::byte>>;
+
+static_assert(kMaxBlockBytes <= compression::kMaxFrameContentBytes);
 
 // A frame that saves less than 1/32 of its content counts as incompressible.
 constexpr size_t kMinSavingDivisor = 32;
@@ -90,7 +93,8 @@ class ZstdRangeWriter final : public RangeWriter {
             take_prefix(workspace, kMaxBlockBytes)
                 .first(size_t{get_block_record_count(options.record_size)} * options.record_size)),
         frame_(workspace.last(compression::get_max_frame_bytes(kMaxBlockBytes))),
-        encoder_(workspace.first(workspace.size() - frame_.size()), kMaxBlockBytes),
+        encoder_(workspace.first(workspace.size() - frame_.size()), options.record_size,
+                 total_bytes_),
         stored_hasher_(get_block_bytes(options.record_size)) {}
 
   Status append_records(const storage::FileSegment& records,

@@ -23,7 +23,7 @@ std::string encode_file(FuzzedDataProvider& input, std::span<const std::byte> co
                         size_t block_bytes) {
   std::vector<std::byte> workspace(256 * 1024);
   std::vector<std::byte> output(compression::get_max_frame_bytes(block_bytes));
-  compression::FrameEncoder encoder(workspace, block_bytes);
+  compression::LibraryFrameEncoder encoder(workspace, block_bytes);
   compression::RawFrameEncoder raw_encoder(/*record_size=*/1);
   std::vector<compression::FrameSize> frame_sizes;
   std::string file;

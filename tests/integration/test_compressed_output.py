@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -40,6 +41,17 @@ def test_concatenated_ranges_decompress_to_the_raw_output(cluster, storage):
     raw, compressed = (b"".join(storage.read_file(f"{job.output}/{entry['path']}")
                                 for entry in check_output(job)["ranges"]) for job in jobs)
     assert decompress(compressed) == raw and len(compressed) < len(raw) / 5
+
+
+@pytest.mark.skipif("avx512_vbmi2" not in Path("/proc/cpuinfo").read_text(),
+                    reason="only libzstd writes frames without AVX-512")
+@pytest.mark.parametrize("frame_number", [1, 5])
+def test_wrong_frame_of_the_record_encoder_is_never_stored(cluster, storage, frame_number):
+    job = create_job(storage, make_compressible_records(60_000), "--ranges", 1, *ZSTD_OPTIONS)
+    [worker] = cluster.start(1, faults=f"frame.encode=eio@{frame_number}+")
+    cluster.run_job(job)
+    assert worker.count_faults("frame.encode") == 1
+    check_output(job)
 
 
 @pytest.mark.parametrize("is_compressible", [False, True])

@@ -1,0 +1,120 @@
+#include "compression/frame_encoder.h"
+
+#define ZSTD_STATIC_LINKING_ONLY
+#include <zstd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/aligned_buffer.h"
+#include "base/fault_injection.h"
+#include "base/logging.h"
+#include "compression/record_matcher.h"
+
+namespace rangesort::compression {
+namespace {
+
+// Smaller records have too few equal bytes, and the fields of larger ones take long to choose.
+constexpr uint32_t kMinRecordSize = 16;
+constexpr uint32_t kMaxRecordSize = 1024;
+// A probe takes as long as RecordFrameEncoder saves on 6 frames. It needs this many to follow.
+constexpr uint64_t kMinProbeInterval = 16;
+constexpr uint64_t kMaxProbeInterval = 1024;
+
+}  // namespace
+
+FrameEncoder::FrameEncoder(std::span<std::byte> workspace, uint32_t record_size,
+                           uint64_t total_content_bytes)
+    : record_size_(record_size),
+      remaining_bytes_(total_content_bytes),
+      workspace_(take_prefix(workspace, kWorkspaceBytes)),
+      decoder_workspace_(workspace_.subspan(RecordMatcher::kWorkspaceBytes)),
+      may_probe_(has_avx512() && record_size >= kMinRecordSize && record_size <= kMaxRecordSize) {}
+
+Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const std::byte> content,
+                                                              std::span<std::byte> output) {
+  // Another size shows that the records have changed.
+  const auto [smaller_bytes, larger_bytes] = std::minmax(last_frame_bytes_, probe_frame_bytes_);
+  const bool has_changed = smaller_bytes <= larger_bytes - larger_bytes / 5;
+  const bool probes =
+      may_probe_ && remaining_bytes_ >= kMinProbeInterval * kMaxFrameContentBytes &&
+      frames_since_probe_ >= (has_changed ? min_probe_interval_ : kMaxProbeInterval);
+  RS_ASSIGN_OR_RETURN(last_frame_bytes_, probes ? probe_encoders(content, output)
+                                                : encode_with_chosen_encoder(content, output));
+  if (probes) {
+    probe_frame_bytes_ = last_frame_bytes_;
+    frames_since_probe_ = 0;
+    min_probe_interval_ = std::clamp(2 * min_probe_interval_, kMinProbeInterval, kMaxProbeInterval);
+  }
+  ++frames_since_probe_;
+  remaining_bytes_ -= std::min<uint64_t>(remaining_bytes_, content.size());
+  return output.first(last_frame_bytes_);
+}
+
+Result<size_t> FrameEncoder::probe_encoders(std::span<const std::byte> content,
+                                            std::span<std::byte> output) {
+  record_encoder_.reset();
+  RS_ASSIGN_OR_RETURN(const size_t library_bytes, encode_with_library(content, output));
+  // The library passes quickly over records that are mostly literals.
+  if (library_bytes > content.size() / 2) return library_bytes;
+  record_encoder_.emplace(record_size_, choose_fields(content, record_size_));
+  // The time that is saved pays for storing twice these extra bytes.
+  const size_t max_bytes = library_bytes + std::min(library_bytes / 8, content.size() / 64);
+  if (const size_t size_bytes = encode_and_verify(content, output, max_bytes)) return size_bytes;
+  record_encoder_.reset();
+  return encode_with_library(content, output);
+}
+
+Result<size_t> FrameEncoder::encode_with_chosen_encoder(std::span<const std::byte> content,
+                                                        std::span<std::byte> output) {
+  if (record_encoder_) {
+    // A frame that is far larger than the probe's does not wait for the next probe.
+    const size_t max_bytes = probe_frame_bytes_ * 3 / 2;
+    if (const size_t size_bytes = encode_and_verify(content, output, max_bytes)) return size_bytes;
+    record_encoder_.reset();
+    probe_frame_bytes_ = 0;
+  }
+  return encode_with_library(content, output);
+}
+
+Result<size_t> FrameEncoder::encode_with_library(std::span<const std::byte> content,
+                                                 std::span<std::byte> output) {
+  if (!library_encoder_) {
+    library_encoder_.emplace(workspace_, kMaxFrameContentBytes);
+    decoder_ = nullptr;
+  }
+  RS_ASSIGN_OR_RETURN(const auto frame, library_encoder_->encode_frame(content, output));
+  return frame.size();
+}
+
+size_t FrameEncoder::encode_and_verify(std::span<const std::byte> content,
+                                       std::span<std::byte> output, size_t max_frame_bytes) {
+  library_encoder_.reset();
+  const size_t size_bytes = record_encoder_->encode_frame(content, output, workspace_);
+  if (size_bytes == 0 || size_bytes > max_frame_bytes) return 0;
+  if (!inject_fault("frame.encode").ok()) output[size_bytes / 2] ^= std::byte{1};
+
+  if (decoder_ == nullptr) {
+    decoder_ = ZSTD_initStaticDCtx(decoder_workspace_.data(), decoder_workspace_.size());
+    // The comparison is stricter than the checksum, which is XXH64's own result, and faster.
+    RS_CHECK(decoder_ != nullptr &&
+             ZSTD_isError(ZSTD_DCtx_setParameter(decoder_, ZSTD_d_forceIgnoreChecksum,
+                                                 ZSTD_d_ignoreChecksum)) == 0);
+  }
+  static_assert(kMaxFrameContentBytes <= RecordMatcher::kWorkspaceBytes);
+  const size_t decoded_bytes =
+      ZSTD_decompressDCtx(decoder_, workspace_.data(), content.size(), output.data(), size_bytes);
+  if (decoded_bytes == content.size() &&
+      std::memcmp(workspace_.data(), content.data(), content.size()) == 0) {
+    ++record_frame_count_;
+    return size_bytes;
+  }
+  log_warning(
+      "frame does not decode to its records, so libzstd writes the rest of the file "
+      "record_size={} content_bytes={} frame_bytes={}",
+      record_size_, content.size(), size_bytes);
+  may_probe_ = false;
+  return 0;
+}
+
+}  // namespace rangesort::compression

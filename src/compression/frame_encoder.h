@@ -1,0 +1,61 @@
+// Encodes the frames of one file with the encoder that suits its records, as measured on occasional
+// probe frames. Measurements: journal/record-frames.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/status.h"
+#include "compression/frame_codec.h"
+#include "compression/record_frame_encoder.h"
+
+namespace rangesort::compression {
+
+// Returns only frames that libzstd has written, or has decoded to their content, so that a hash of
+// the stored bytes proves the content. Not thread-safe.
+class FrameEncoder {
+ public:
+  static constexpr size_t kWorkspaceBytes = 638 * kKiB;
+
+  // `workspace` is 8-byte aligned and outlives the encoder. `total_content_bytes` is that of all
+  // frames, or more if it is unknown.
+  FrameEncoder(std::span<std::byte> workspace, uint32_t record_size, uint64_t total_content_bytes);
+
+  // Returns the frame, a prefix of `output`, which holds get_max_frame_bytes. `content` is whole
+  // records, of at most kMaxFrameContentBytes.
+  Result<std::span<const std::byte>> encode_frame(std::span<const std::byte> content,
+                                                  std::span<std::byte> output);
+
+  // Returns the number of frames so far that RecordFrameEncoder wrote.
+  uint64_t get_record_frame_count() const { return record_frame_count_; }
+
+ private:
+  Result<size_t> probe_encoders(std::span<const std::byte> content, std::span<std::byte> output);
+  Result<size_t> encode_with_chosen_encoder(std::span<const std::byte> content,
+                                            std::span<std::byte> output);
+  Result<size_t> encode_with_library(std::span<const std::byte> content,
+                                     std::span<std::byte> output);
+  // Returns 0 if the frame exceeds `max_frame_bytes` or is wrong.
+  size_t encode_and_verify(std::span<const std::byte> content, std::span<std::byte> output,
+                           size_t max_frame_bytes);
+
+  const uint32_t record_size_;
+  uint64_t remaining_bytes_;
+  // The two encoders and the decoded content use this in turn.
+  std::span<std::byte> workspace_;
+  std::span<std::byte> decoder_workspace_;
+  std::optional<LibraryFrameEncoder> library_encoder_;  // Present while it has the workspace.
+  std::optional<RecordFrameEncoder> record_encoder_;    // Present while it is chosen.
+  ZSTD_DCtx_s* decoder_ = nullptr;
+
+  bool may_probe_;
+  uint64_t record_frame_count_ = 0;
+  uint64_t frames_since_probe_ = 0;
+  uint64_t min_probe_interval_ = 0;  // In frames.
+  size_t probe_frame_bytes_ = 0;
+  size_t last_frame_bytes_ = 0;
+};
+
+}  // namespace rangesort::compression
