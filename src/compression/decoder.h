@@ -17,10 +17,10 @@ class Decoder {
  public:
   virtual ~Decoder() = default;
 
-  // Removes what it has read from `input` and what it has written from `output`. Stops when either
-  // is empty, and at the end of a frame, whose checksum it has then verified. Returns kDataLoss for
-  // invalid data, kUnimplemented for valid data that no workspace allows it to decode, and
-  // kResourceExhausted if get_required_bytes() exceeds the workspace.
+  // Removes what it has read from `input` and what it has written from `output`, whose rest it may
+  // overwrite. Stops when either is empty, and at the end of a frame, whose checksum it has then
+  // verified. Returns kDataLoss for invalid data, kUnimplemented for valid data that no workspace
+  // allows it to decode, and kResourceExhausted if get_required_bytes() exceeds the workspace.
   virtual Status decode(std::span<const std::byte>& input, std::span<std::byte>& output) = 0;
 
   // Whether no frame is unfinished.
@@ -43,7 +43,7 @@ class Decoder {
   virtual Status restore_state(std::string_view state) = 0;
 };
 
-// zlib takes about 40 KiB from the heap.
+// Takes about 70 KiB from the heap.
 std::unique_ptr<Decoder> make_gzip_decoder();
 
 // `workspace` is aligned to 8 bytes and outlives the result. If it is empty, the window is on the

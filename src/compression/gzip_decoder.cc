@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "compression/decoder.h"
+#include "compression/deflate/inflater.h"
 #include "compression/gzip_header.h"
-#include "compression/inflater.h"
 
 namespace rangesort::compression {
 namespace {

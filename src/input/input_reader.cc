@@ -14,6 +14,8 @@ namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
 constexpr uint64_t kMaxReadBytes = 256 * kMiB;
+// Decoded at once: within the L2 cache, and eight times the slower start of each inflation.
+constexpr uint64_t kDecodedBytes = 256 * kKiB;
 
 bool is_fatal(const Status& status) {
   return absl::IsCancelled(status) || absl::IsUnavailable(status) ||
@@ -97,7 +99,7 @@ Result<size_t> InputReader::read_records(std::span<std::byte> buffer) {
     const std::span<std::byte> free_bytes = buffer.subspan(filled_bytes);
     RS_ASSIGN_OR_RETURN(const size_t size_bytes,
                         proto::is_compressed(extents_[extent_index_].file())
-                            ? read_compressed_block(free_bytes)
+                            ? read_compressed_blocks(free_bytes)
                             : read_raw_extents(free_bytes));
     filled_bytes += size_bytes;
     RS_RETURN_IF_ERROR(skip_empty_extents());
@@ -112,12 +114,16 @@ Status InputReader::read_all_records(std::span<std::byte> buffer) {
   return {};
 }
 
-Result<size_t> InputReader::read_compressed_block(std::span<std::byte> buffer) {
+Result<size_t> InputReader::read_compressed_blocks(std::span<std::byte> buffer) {
   const uint64_t block_bytes = FramingChecker::get_block_bytes(options_.format.record_size);
+  const uint64_t max_bytes = std::max<uint64_t>(kDecodedBytes / block_bytes, 1) * block_bytes;
   const Result<size_t> size_bytes =
-      compressed_.read_records(buffer.first(std::min(buffer.size(), block_bytes)));
+      compressed_.read_records(buffer.first(std::min(buffer.size(), max_bytes)));
   Status status = size_bytes.status();
-  if (status.ok()) status = add_records(compressed_.get_file(), buffer.first(*size_bytes));
+  for (buffer = buffer.first(size_bytes.value_or(0)); status.ok() && !buffer.empty();) {
+    status = add_records(compressed_.get_file(),
+                         take_prefix(buffer, std::min(buffer.size(), block_bytes)));
+  }
   RS_RETURN_IF_ERROR(report_progress(compressed_.get_consumed_bytes()));
   if (!status.ok() || compressed_.has_ended()) RS_RETURN_IF_ERROR(end_extent(status));
   return size_bytes.value_or(0);

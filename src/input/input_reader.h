@@ -70,7 +70,7 @@ class InputReader {
   Status add_records(const proto::InputFile& file, std::span<const std::byte> records);
   Status end_extent(Status status);
   Result<size_t> read_raw_extents(std::span<std::byte> buffer);
-  Result<size_t> read_compressed_block(std::span<std::byte> buffer);
+  Result<size_t> read_compressed_blocks(std::span<std::byte> buffer);
 
   const storage::ExtentList& extents_;
   const ReadOptions options_;
