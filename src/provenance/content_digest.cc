@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "provenance/legacy_digest.h"
-#include "sort/prefetch.h"
+#include "sort/checksum.h"
 
 namespace rangesort::provenance {
 namespace {
@@ -132,15 +132,18 @@ uint64_t add_record_hashes(proto::ContentDigest& digest, uint64_t first_index,
 
 }  // namespace
 
-// Inlining XXH3 lets the compiler move its selection by length out of the loop.
-[[gnu::flatten]] uint64_t add_to_digest(proto::ContentDigest& digest,
-                                        std::span<const std::byte> records, uint32_t record_size,
-                                        uint64_t first_index) {
-  return add_record_hashes(digest, first_index, records.size() / record_size, [=](uint64_t index) {
-    const size_t offset = index * record_size;
-    sort::prefetch_ahead(records, offset, record_size);
-    return XXH3_64bits(&records[offset], record_size);
-  });
+uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
+                       uint32_t record_size, uint64_t first_index) {
+  std::array<uint64_t, sort::kHashBatchCount> hashes;
+  uint64_t checksum = 0;
+  while (const size_t count = std::min(hashes.size(), records.size() / record_size)) {
+    sort::hash_records(records, record_size, std::span(hashes).first(count));
+    checksum += add_record_hashes(digest, first_index, count,
+                                  [&](uint64_t index) { return hashes[index]; });
+    records = records.subspan(count * record_size);
+    first_index += count;
+  }
+  return checksum;
 }
 
 void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next) {

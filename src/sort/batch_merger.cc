@@ -17,6 +17,11 @@ using Slice = std::span<const std::byte>;
 
 // For each batch of the remaining records. A batch's size then has a standard error of 11%.
 constexpr size_t kSamplesPerBatch = 64;
+// With vector loops, memory latency dominates, so a batch should stay in the L2 cache from the
+// search for its end to the gather. Each slice costs as much as a few records.
+constexpr size_t kCachedBatchBytes = 512 * kKiB;
+constexpr size_t kMinRecordsPerSlice = 24;
+constexpr size_t kSamplesPerCachedBatch = 16;
 // This many binary searches advance together, so that their cache misses overlap.
 constexpr size_t kConcurrentSearchCount = 32;
 
@@ -31,10 +36,13 @@ class BatchMerger final : public RecordSource {
   BatchMerger(RecordLayout layout, std::span<const Slice> slices, std::span<std::byte> workspace)
       : layout_(std::move(layout)),
         key_words_(make_key_words(layout_, sizeof(uint64_t))),
+        vector_key_(VectorKey::create(layout_)),
         record_size_(layout_.get_record_size()),
         workspace_(workspace),
-        batch_capacity_(std::min<size_t>(workspace.size() / kSortBytesPerRecord, UINT32_MAX)),
         remaining_slices_(slices.begin(), slices.end()) {
+    std::erase_if(remaining_slices_, [](Slice slice) { return slice.empty(); });
+    if (vector_key_) plan_cached_batches();
+    batch_capacity_ = std::min<size_t>(workspace_.size() / kSortBytesPerRecord, UINT32_MAX);
     RS_CHECK(batch_capacity_ >= 1);
     start_batch();
   }
@@ -50,8 +58,8 @@ class BatchMerger final : public RecordSource {
  private:
   // Returns false if no record remains.
   bool start_batch() {
-    std::erase_if(remaining_slices_, [](Slice slice) { return slice.empty(); });
     std::vector<Slice> batch = remaining_slices_;
+    if (!cuts_.empty()) truncate_at_next_cut(batch);
     while (count_records(batch) > batch_capacity_) {
       const Position cut = choose_cut(batch);
       for (size_t index = 0; index < batch.size(); index += kConcurrentSearchCount) {
@@ -64,8 +72,42 @@ class BatchMerger final : public RecordSource {
       remaining_slices_[index] = remaining_slices_[index].subspan(batch[index].size());
     }
     sorter_.reset();
-    sorter_ = make_slice_sorter(layout_, batch, workspace_);
-    return !batch.empty();
+    sorter_ = make_slice_sorter(layout_, batch, workspace_, vector_key_);
+    return count_records(batch) > 0;
+  }
+
+  // Chooses all cuts from one sample, and keeps them in the workspace.
+  void plan_cached_batches() {
+    const size_t record_count = count_records(remaining_slices_);
+    const size_t batch_count =
+        record_count / std::max(kCachedBatchBytes / record_size_,
+                                kMinRecordsPerSlice * remaining_slices_.size() + 1);
+    const size_t sample_count = std::min({batch_count * kSamplesPerCachedBatch, record_count,
+                                          workspace_.size() / 2 / sizeof(Position)});
+    if (sample_count < 2 * kSamplesPerCachedBatch) return;
+    const std::span samples(reinterpret_cast<Position*>(workspace_.data()), sample_count);
+    sample_records(remaining_slices_, record_count / sample_count, samples);
+    std::ranges::sort(samples,
+                      [this](Position left, Position right) { return is_before(left, right); });
+    cuts_ = samples.first(sample_count / kSamplesPerCachedBatch - 1);
+    for (size_t index = 0; index < cuts_.size(); ++index) {
+      cuts_[index] = samples[(index + 1) * kSamplesPerCachedBatch];
+    }
+    workspace_ = workspace_.subspan(cuts_.size_bytes());
+  }
+
+  // A linear search costs no more than a binary one, because the sorter needs the records cached.
+  // The cut stays the next one if the batch exceeds the workspace.
+  void truncate_at_next_cut(std::span<Slice> slices) {
+    const Position cut = cuts_.front();
+    for (size_t index = 0; index < slices.size(); ++index) {
+      const std::byte* const next_records = slices[std::min(index + 1, slices.size() - 1)].data();
+      Slice slice = slices[index];
+      if (index == cut.slice_index) slice = {slice.data(), cut.record};
+      slices[index] = slice.first(vector_key_->find_limit_offset(
+          slice, cut.record, index <= cut.slice_index, next_records));
+    }
+    if (count_records(slices) <= batch_capacity_) cuts_ = cuts_.subspan(1);
   }
 
   size_t count_records(std::span<const Slice> slices) const {
@@ -111,24 +153,29 @@ class BatchMerger final : public RecordSource {
     }
   }
 
-  // Returns the record after at least one other, and after probably 80% of a full batch.
-  // Requires: `slices` hold more than a batch.
-  Position choose_cut(std::span<const Slice> slices) const {
-    const size_t record_count = count_records(slices);
-    const size_t stride = divide_rounding_up(batch_capacity_, kSamplesPerBatch);
-    const size_t sample_count = record_count / stride;
-    std::vector<Position> samples;
+  // Takes one of each `stride` records of `slices`.
+  void sample_records(std::span<const Slice> slices, size_t stride,
+                      std::span<Position> samples) const {
     size_t slice_index = 0;
     size_t slice_offset = 0;
-    for (size_t index = 0; index < sample_count; ++index) {
+    for (size_t index = 0; index < samples.size(); ++index) {
       // The jitter keeps the stride from resonating with the length of the slices.
       const size_t jitter = (index * 0x9e3779b97f4a7c15 >> 32) % stride;
       const size_t offset = (index * stride + jitter) * record_size_;
       while (offset - slice_offset >= slices[slice_index].size()) {
         slice_offset += slices[slice_index++].size();
       }
-      samples.push_back({&slices[slice_index][offset - slice_offset], slice_index});
+      samples[index] = {&slices[slice_index][offset - slice_offset], slice_index};
+      prefetch_record(samples[index].record, record_size_);
     }
+  }
+
+  // Returns the record after at least one other, and after probably 80% of a full batch.
+  // Requires: `slices` hold more than a batch.
+  Position choose_cut(std::span<const Slice> slices) const {
+    const size_t stride = divide_rounding_up(batch_capacity_, kSamplesPerBatch);
+    std::vector<Position> samples(count_records(slices) / stride);
+    sample_records(slices, stride, samples);
     const size_t rank = std::max<size_t>(1, batch_capacity_ / stride * 4 / 5);
     std::nth_element(samples.begin(), samples.begin() + rank, samples.end(),
                      [this](Position left, Position right) { return is_before(left, right); });
@@ -137,9 +184,11 @@ class BatchMerger final : public RecordSource {
 
   const RecordLayout layout_;
   const std::vector<KeyWord> key_words_;
+  const std::optional<VectorKey> vector_key_;
   const size_t record_size_;
-  const std::span<std::byte> workspace_;
-  const size_t batch_capacity_;
+  std::span<std::byte> workspace_;
+  size_t batch_capacity_ = 0;
+  std::span<Position> cuts_;             // The ends of the next batches.
   std::vector<Slice> remaining_slices_;  // The records after the current batch.
   std::unique_ptr<RecordSource> sorter_;
 };

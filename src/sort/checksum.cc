@@ -4,14 +4,42 @@
 #include <libdeflate.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "base/avx512.h"
 #include "sort/prefetch.h"
+#include "sort/vector_hash.h"
 
 namespace rangesort::sort {
 
 // Inlining XXH3 lets the compiler move its selection by length out of the loop.
+[[gnu::flatten]] void hash_records(std::span<const std::byte> records, uint32_t record_size,
+                                   std::span<uint64_t> hashes) {
+  RS_CHECK(hashes.size() * record_size <= records.size());
+  size_t index = 0;
+  if (has_avx512() && has_vector_hash(record_size)) {
+    index = hashes.size() / kVectorHashCount * kVectorHashCount;
+    hash_records_with_avx512(records.data(), record_size, index, hashes.data());
+  }
+  for (; index < hashes.size(); ++index) {
+    prefetch_ahead(records, index * record_size, record_size);
+    hashes[index] = XXH3_64bits(&records[index * record_size], record_size);
+  }
+}
+
 [[gnu::flatten]] uint64_t compute_record_checksum(std::span<const std::byte> records,
                                                   uint32_t record_size) {
   uint64_t sum = 0;
+  if (has_avx512() && has_vector_hash(record_size)) {
+    std::array<uint64_t, kHashBatchCount> buffer;
+    while (const size_t count = std::min(buffer.size(), records.size() / record_size)) {
+      hash_records(records, record_size, std::span(buffer).first(count));
+      sum = std::accumulate(buffer.begin(), buffer.begin() + count, sum);
+      records = records.subspan(count * record_size);
+    }
+  }
   for (size_t offset = 0; offset < records.size(); offset += record_size) {
     prefetch_ahead(records, offset, record_size);
     sum += XXH3_64bits(&records[offset], record_size);
@@ -19,19 +47,30 @@ namespace rangesort::sort {
   return sum;
 }
 
-[[gnu::flatten]] OrderedChecksum compute_ordered_checksum(
-    std::span<const std::byte> records, uint32_t record_size, const std::vector<KeyWord>& key_words,
-    std::optional<ContiguousKey> contiguous_key) {
+OrderChecker::OrderChecker(const RecordLayout& layout)
+    : record_size_(layout.get_record_size()),
+      vector_key_(VectorKey::create(layout)),
+      contiguous_key_(ContiguousKey::create(layout)),
+      key_words_(make_key_words(layout, sizeof(uint64_t))) {}
+
+// Without vectors, one pass over cached records takes a fifth less time than two.
+[[gnu::flatten]] OrderedChecksum OrderChecker::compute_checksum(
+    std::span<const std::byte> records) const {
+  const uint32_t record_size = record_size_;
+  if (vector_key_) {
+    records = records.first(vector_key_->find_inversion_offset(records));
+    return {compute_record_checksum(records, record_size), records.size()};
+  }
   uint64_t sum = 0;
   size_t offset = 0;
   for (; offset < records.size(); offset += record_size) {
     const std::byte* const record = &records[offset];
     if (offset > 0 &&
-        (contiguous_key ? contiguous_key->has_smaller_key(record, record - record_size)
-                        : has_smaller_key(key_words, record, record - record_size))) {
+        (contiguous_key_ ? contiguous_key_->has_smaller_key(record, record - record_size)
+                         : has_smaller_key(key_words_, record, record - record_size))) {
       break;
     }
-    sum += XXH3_64bits(&records[offset], record_size);
+    sum += XXH3_64bits(record, record_size);
   }
   return {sum, offset};
 }

@@ -4,16 +4,25 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "sort/contiguous_key.h"
 #include "sort/key_words.h"
+#include "sort/vector_key.h"
 
 namespace rangesort::sort {
 
 using CrcSum = unsigned __int128;
+
+// A size for the buffer of hash_records, at which a call's overhead is negligible.
+inline constexpr size_t kHashBatchCount = 1024;
+
+// Fills `hashes` with XXH3-64 (seed 0) of the first records.
+void hash_records(std::span<const std::byte> records, uint32_t record_size,
+                  std::span<uint64_t> hashes);
 
 // Returns the sum modulo 2^64 of XXH3-64 (seed 0) of each record.
 uint64_t compute_record_checksum(std::span<const std::byte> records, uint32_t record_size);
@@ -23,12 +32,20 @@ struct OrderedChecksum {
   size_t size_bytes = 0;  // Of the records in `checksum`.
 };
 
-// As compute_record_checksum, but stops before a record whose key is below its predecessor's. For
-// records in the processor's cache, one pass takes a fifth less time than two. A
-// `contiguous_key` replaces `key_words`.
-OrderedChecksum compute_ordered_checksum(std::span<const std::byte> records, uint32_t record_size,
-                                         const std::vector<KeyWord>& key_words,
-                                         std::optional<ContiguousKey> contiguous_key = {});
+// Compares adjacent records in the fastest way that the key and the processor allow.
+class OrderChecker {
+ public:
+  explicit OrderChecker(const RecordLayout& layout);
+
+  // As compute_record_checksum, but stops before a record whose key is below its predecessor's.
+  OrderedChecksum compute_checksum(std::span<const std::byte> records) const;
+
+ private:
+  uint32_t record_size_;
+  std::optional<VectorKey> vector_key_;
+  std::optional<ContiguousKey> contiguous_key_;
+  std::vector<KeyWord> key_words_;
+};
 
 // Returns valsort's checksum: the sum of the zlib CRC32 of each record.
 CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size);

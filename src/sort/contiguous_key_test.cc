@@ -35,8 +35,7 @@ TEST(ContiguousKeyTest, ComparesAsTheFieldsDo) {
       ASSERT_EQ(key->has_smaller_key(record, record - kRecordSize), is_smaller);
       if (is_smaller) ordered_bytes = std::min(ordered_bytes, offset);
     }
-    EXPECT_EQ(sort::compute_ordered_checksum(records, kRecordSize, {}, key).size_bytes,
-              ordered_bytes);
+    EXPECT_EQ(sort::OrderChecker(layout).compute_checksum(records).size_bytes, ordered_bytes);
   }
 }
 

@@ -9,13 +9,16 @@
 #include "sort/batch_merger.h"
 #include "sort/key_words.h"
 #include "sort/loser_tree.h"
+#include "sort/vector_key.h"
 
 namespace rangesort::sort {
 namespace {
 
 constexpr uint32_t kColumnBytes = 7;
 constexpr size_t kPrefetchBytes = 256;
-// Beyond both limits, sorting batches is faster. Measurements: journal/merge.md.
+// Beyond these limits, sorting batches is faster. Measurements: journal/merge.md and
+// journal/vector-sort.md.
+constexpr size_t kMaxTreeInputCountWithVectors = 8;
 constexpr size_t kMaxTreeInputCount = 400;
 constexpr size_t kMinBatchBytesPerInput = 16 * kSortBytesPerRecord;
 
@@ -117,7 +120,8 @@ std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
     RS_CHECK(slice.size() % layout.get_record_size() == 0);
   }
   std::vector<MergeInput> inputs = make_merge_inputs(slices);
-  if (inputs.size() > kMaxTreeInputCount &&
+  if (inputs.size() >
+          (VectorKey::create(layout) ? kMaxTreeInputCountWithVectors : kMaxTreeInputCount) &&
       workspace.size() >= inputs.size() * kMinBatchBytesPerInput) {
     return make_batch_merger(layout, slices, workspace);
   }

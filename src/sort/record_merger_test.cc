@@ -65,6 +65,22 @@ TEST(RecordMergerTest, MatchesStableSortWithSlicesBatchesAndRefills) {
   }
 }
 
+// Cached batches have 512 KiB, which the smaller workspace cannot hold.
+TEST(RecordMergerTest, MatchesStableSortWithManyCachedBatches) {
+  const sort::RecordLayout layout = sort::RecordLayout::parse("9:20,1:8:int-le:desc", 128).value();
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const Bytes records = make_random_records(layout, 30'000, random);
+    const std::vector<Bytes> inputs =
+        make_sorted_inputs(layout, records, choose_value<size_t>(random, {1, 9, 200}), random);
+    const std::vector<std::span<const std::byte>> slices(inputs.begin(), inputs.end());
+    Bytes workspace(choose_value<size_t>(random, {20 * kKiB, 64 * kKiB, kMiB}));
+    EXPECT_TRUE(read_all_records(*sort::make_batch_merger(layout, slices, workspace), 128,
+                                 random) == sort_with_stable_sort(layout, records));
+  }
+}
+
 TEST(RecordMergerTest, YieldsNothingWithoutInputs) {
   Bytes output(8);
   const auto merger = sort::make_record_merger(sort::RecordLayout::parse("0:1", 1).value(), {});

@@ -9,13 +9,16 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
 #include <vector>
 
+#include "base/avx512.h"
 #include "base/memory_layout.h"
 #include "sort/key_prefix.h"
 #include "sort/key_words.h"
-#include "sort/prefetch.h"
 #include "sort/radix_sort.h"
+#include "sort/record_locator.h"
+#include "sort/vector_sort.h"
 
 namespace rangesort::sort {
 namespace {
@@ -27,30 +30,15 @@ constexpr size_t kMinSampleCount = 16;
 constexpr size_t kMaxSampleCount = 128;
 constexpr size_t kMinSampleStride = 8;
 constexpr size_t kMaxComparisonSortCount = 4;
-constexpr size_t kPrefetchDistance = 64;
 // The first level reads a batch again if it has new varying bits, so a batch fits in the L2 cache.
 constexpr size_t kIndexBatchCount = 1024;
-
-// Loops keep a copy in registers; the compiler would reload a member after each store.
-struct RecordLocator {
-  const std::byte* const* slice_starts;
-  size_t record_size;
-  uint64_t index_mask;
-  uint64_t position_mask;
-  int position_bit_count;
-
-  const std::byte* get_record(uint64_t entry) const {
-    return slice_starts[(entry & index_mask) >> position_bit_count] +
-           (entry & position_mask) * record_size;
-  }
-  void prefetch_entry(uint64_t entry) const { prefetch_record(get_record(entry), record_size); }
-};
 
 class PrefixSorter final : public RecordSorter {
  public:
   PrefixSorter(const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
-               std::span<std::byte> workspace)
+               std::span<std::byte> workspace, const std::optional<VectorKey>& vector_key)
       : words_(make_key_words(layout, sizeof(uint64_t))),
+        vector_key_(vector_key),
         record_size_(layout.get_record_size()),
         entries_(reinterpret_cast<uint64_t*>(workspace.data())) {
     for (const std::span<const std::byte> slice : slices) {
@@ -72,6 +60,7 @@ class PrefixSorter final : public RecordSorter {
     index_mask_ = (uint64_t{1} << index_bit_count_) - 1;
     locator_ = {slice_starts_.data(), record_size_, index_mask_,
                 (uint64_t{1} << position_bit_count_) - 1, position_bit_count_};
+    try_update_first_prefix();
   }
 
   void index_records(size_t record_count) override {
@@ -134,24 +123,37 @@ class PrefixSorter final : public RecordSorter {
   }
 
   // Writes the next `count` entries, with the bits that vary so far. They are among the last
-  // `remaining_count` of a slice, near whose end the prefetches continue at `next_slice`.
+  // `remaining_count` of a slice.
   void index_batch(size_t count, size_t remaining_count, const std::byte* next_slice) {
-    const size_t tail_row = remaining_count - std::min(remaining_count, kPrefetchDistance);
-    const auto get_row = [first_record = get_record(next_index_), first_index = next_index_,
-                          record_size = record_size_, tail_row, next_slice](size_t row) {
-      const std::byte* const record = first_record + row * record_size;
-      if (row < tail_row) {
-        prefetch_line(record, kPrefetchDistance * record_size);
-      } else {
-        prefetch_record(next_slice + (row - tail_row) * record_size, record_size);
+    const SliceRows rows = {get_record(next_index_), record_size_, next_index_,
+                            remaining_count - std::min(remaining_count, kPrefetchDistance),
+                            next_slice};
+    const std::span entries(entries_ + indexed_count_, count);
+    if (vector_key_) {
+      while (vector_key_->write_entries(entries, rows, first_selection_, slice_starts_.front(),
+                                        first_varying_bits_) &&
+             try_update_first_prefix()) {
+        first_selection_ = vector_key_->select_bits(first_varying_bits_, 64 - index_bit_count_);
       }
-      return std::pair(record, first_index + row);
-    };
-    const PrefixBits prefix =
-        write_exact_prefixes({entries_ + indexed_count_, count}, get_row, get_pass_words(0),
-                             slice_starts_.front(), 64 - index_bit_count_, first_varying_bits_);
-    if (segments_.empty() || segments_.back().prefix != prefix) segments_.push_back({0, prefix});
+    } else {
+      const auto get_row = [rows](size_t row) {
+        return std::pair(rows.get_record_and_prefetch(row), rows.first_index + row);
+      };
+      first_prefix_ =
+          write_exact_prefixes(entries, get_row, get_pass_words(0), slice_starts_.front(),
+                               64 - index_bit_count_, first_varying_bits_);
+    }
+    if (segments_.empty() || segments_.back().prefix != first_prefix_) {
+      segments_.push_back({0, first_prefix_});
+    }
     segments_.back().end = indexed_count_ + count;
+  }
+
+  // Returns false if the bits that vary so far give the same prefix as before.
+  bool try_update_first_prefix() {
+    const PrefixBits prefix =
+        select_prefix_bits(first_varying_bits_, get_pass_words(0).size(), 64 - index_bit_count_);
+    return std::exchange(first_prefix_, prefix) != prefix;
   }
 
   void sort_first_level() {
@@ -162,8 +164,13 @@ class PrefixSorter final : public RecordSorter {
       convert_prefixes({entries_ + begin, entries_ + segments_[index].end}, index_mask_,
                        get_pass_words(0), slice_starts_.front(), segments_[index].prefix, prefix);
     }
-    sort_entries({entries_, record_count_}, temporary_, index_bit_count_);
+    sort_by_prefixes({entries_, record_count_});
     groups_.push_back({record_count_, prefix.get_complete_word_count()});
+  }
+
+  void sort_by_prefixes(std::span<uint64_t> entries) {
+    if (has_avx512()) return sort_entries_with_avx512(entries, temporary_);
+    sort_entries(entries, temporary_, index_bit_count_);
   }
 
   const std::byte* get_record(uint64_t entry) const { return locator_.get_record(entry); }
@@ -171,6 +178,11 @@ class PrefixSorter final : public RecordSorter {
   // Copies records and advances position_ to `end`, or to the first tie in `group`.
   void gather_records(const Group& group, size_t end, std::byte* output) {
     const size_t tie_end = group.next_word_index < words_.size() ? group.end - 1 : 0;
+    if (vector_key_) {
+      position_ = gather_records_with_avx512({entries_, record_count_}, position_, end, tie_end,
+                                             locator_, output);
+      return;
+    }
     const RecordLocator locator = locator_;
     const uint64_t* const entries = entries_;
     const size_t last_position = record_count_ - 1;
@@ -189,7 +201,10 @@ class PrefixSorter final : public RecordSorter {
     size_t end = position_ + 2;
     while (end < parent.end && (entries_[end] ^ entries_[position_]) <= index_mask_) ++end;
     const std::span entries(entries_ + position_, entries_ + end);
-    if (entries.size() <= kMaxComparisonSortCount) {
+    if (vector_key_) {
+      const bool is_final = vector_key_->sort_group(entries, temporary_, locator_);
+      groups_.push_back({end, is_final ? words_.size() : 0});
+    } else if (entries.size() <= kMaxComparisonSortCount) {
       sort_by_comparison(entries, parent.next_word_index);
       groups_.push_back({end, words_.size()});
     } else {
@@ -220,7 +235,7 @@ class PrefixSorter final : public RecordSorter {
     };
     const PrefixBits prefix = write_exact_prefixes(
         entries, get_row, words, get_record(entries.back()), 64 - index_bit_count_, varying_bits);
-    sort_entries(entries, temporary_, index_bit_count_);
+    sort_by_prefixes(entries);
     return first_word_index + prefix.get_complete_word_count();
   }
 
@@ -252,6 +267,7 @@ class PrefixSorter final : public RecordSorter {
   }
 
   const std::vector<KeyWord> words_;
+  const std::optional<VectorKey> vector_key_;
   const size_t record_size_;
   uint64_t* const entries_;
   uint64_t* temporary_;  // Follows the entries.
@@ -265,6 +281,8 @@ class PrefixSorter final : public RecordSorter {
   size_t indexed_count_ = 0;
   uint64_t next_index_ = 0;  // Of the first record without an entry.
   WordMasks first_varying_bits_{};
+  PrefixBits first_prefix_;
+  VectorKey::BitSelection first_selection_;
   std::vector<Segment> segments_;
   size_t position_ = 0;        // The number of records read.
   std::vector<Group> groups_;  // Each lies within the previous one.
@@ -275,13 +293,14 @@ class PrefixSorter final : public RecordSorter {
 std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<const std::byte> records,
                                                  std::span<std::byte> workspace) {
-  return make_slice_sorter(layout, {&records, 1}, workspace);
+  return make_slice_sorter(layout, {&records, 1}, workspace, VectorKey::create(layout));
 }
 
 std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
-                                                std::span<std::byte> workspace) {
-  return std::make_unique<PrefixSorter>(layout, slices, workspace);
+                                                std::span<std::byte> workspace,
+                                                const std::optional<VectorKey>& vector_key) {
+  return std::make_unique<PrefixSorter>(layout, slices, workspace, vector_key);
 }
 
 }  // namespace rangesort::sort

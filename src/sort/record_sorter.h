@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "sort/record_layout.h"
 #include "sort/record_source.h"
+#include "sort/vector_key.h"
 
 namespace rangesort::sort {
 
@@ -31,9 +33,10 @@ std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<std::byte> workspace);
 
 // As make_record_sorter, for the concatenation of `slices`. The array `slices` need not outlive the
-// source.
+// source. `vector_key` is that of `layout`; without it, the sorter uses its portable loops.
 std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
-                                                std::span<std::byte> workspace);
+                                                std::span<std::byte> workspace,
+                                                const std::optional<VectorKey>& vector_key);
 
 }  // namespace rangesort::sort

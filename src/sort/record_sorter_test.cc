@@ -2,19 +2,26 @@
 
 #include <gtest/gtest.h>
 
+#include "base/avx512.h"
 #include "base/memory_layout.h"
 #include "sort/extract_bits.h"
+#include "sort/radix_sort.h"
 #include "sort/test_records.h"
+#include "sort/vector_sort.h"
 
 namespace rangesort::test_records {
 namespace {
 
 void expect_stable_order(const sort::RecordLayout& layout, const Bytes& records, Random& random) {
   Bytes workspace(records.size() / layout.get_record_size() * kSortBytesPerRecord);
-  const auto sorter = sort::make_record_sorter(layout, records, workspace);
-  EXPECT_TRUE(read_all_records(*sorter, layout.get_record_size(), random) ==
-              sort_with_stable_sort(layout, records))
-      << "key=" << layout.format_specification() << " record_size=" << layout.get_record_size();
+  const Bytes expected = sort_with_stable_sort(layout, records);
+  const std::span<const std::byte> slice = records;
+  for (const auto& vector_key : {sort::VectorKey::create(layout), {}}) {
+    const auto sorter = sort::make_slice_sorter(layout, {&slice, 1}, workspace, vector_key);
+    EXPECT_TRUE(read_all_records(*sorter, layout.get_record_size(), random) == expected)
+        << "key=" << layout.format_specification() << " record_size=" << layout.get_record_size()
+        << " has_vector_key=" << vector_key.has_value();
+  }
 }
 
 TEST(RecordSorterTest, MatchesStableSort) {
@@ -53,6 +60,46 @@ TEST(RecordSorterTest, FindsOneDifferingBitAtEveryKeyPosition) {
     }
     records[random() % 1000 * 72 + bit / 8] ^= std::byte{1} << bit % 8;
     expect_stable_order(layout, records, random);
+  }
+}
+
+// The outlier is in a group of the second level, whose sample misses it.
+TEST(RecordSorterTest, FindsOneDifferingBitInALargeGroup) {
+  const sort::RecordLayout layout =
+      sort::RecordLayout::parse("3:8:desc,11:48,59:8:int-le", 70).value();
+  Random random(1);
+  for (size_t bit = 0; bit < size_t{64} * 8; ++bit) {
+    SCOPED_TRACE(fmt::format("bit={}", bit));
+    Bytes records(size_t{600} * 70);
+    std::fill_n(records.begin(), 70, std::byte{0xff});
+    for (size_t index = 1; index < 600; ++index) {
+      records[index * 70 + 59] = static_cast<std::byte>(random() % 4);
+      records[index * 70 + 69] = static_cast<std::byte>(index);
+    }
+    records[(1 + random() % 599) * 70 + 3 + bit / 8] ^= std::byte{1} << bit % 8;
+    expect_stable_order(layout, records, random);
+  }
+}
+
+TEST(EntrySortTest, BothImplementationsSortEveryCount) {
+  constexpr int kIndexBitCount = 16;
+  Random random(1);
+  for (size_t count = 0; count < 50'000; count += count < 300 ? 1 : random() % count) {
+    for (const uint64_t mask : {UINT64_MAX, uint64_t{3} << 62, uint64_t{0xff} << kIndexBitCount}) {
+      std::vector<uint64_t> entries(count);
+      for (size_t index = 0; index < count; ++index) {
+        entries[index] = (random() << kIndexBitCount & mask) | index;
+      }
+      std::vector<uint64_t> expected = entries;
+      std::ranges::sort(expected);
+      std::vector<uint64_t> temporary(count);
+      std::vector<uint64_t> sorted = entries;
+      sort::sort_entries(sorted, temporary.data(), kIndexBitCount);
+      ASSERT_TRUE(sorted == expected) << "count=" << count;
+      if (!has_avx512()) continue;
+      sort::sort_entries_with_avx512(entries, temporary.data());
+      ASSERT_TRUE(entries == expected) << "count=" << count;
+    }
   }
 }
 

@@ -1,8 +1,6 @@
 #include "tools/scan_task.h"
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 #include <optional>
 
 #include "base/aligned_buffer.h"
@@ -16,55 +14,25 @@
 namespace rangesort::tools {
 namespace {
 
-// Requires: `records` is not empty, and `summary` does not count it yet.
-void check_order(const sort::RecordLayout& layout, const proto::Extent& extent,
-                 std::span<const std::byte> records, proto::ScanSummary& summary) {
-  const size_t record_size = layout.get_record_size();
-  const size_t key_size = layout.get_key_size();
-  if (summary.record_count() == 0) {
-    summary.set_first_key(layout.get_normalized_key(records.data()));
-    summary.set_last_key(summary.first_key());
-  }
-  std::array<std::array<std::byte, sort::kMaxKeySize>, 2> keys;
-  std::byte* previous_key = keys[0].data();
-  std::byte* key = keys[1].data();
-  std::memcpy(previous_key, summary.last_key().data(), key_size);
-  for (size_t offset = 0; offset < records.size(); offset += record_size) {
-    layout.normalize_key(&records[offset], key);
-    if (std::memcmp(key, previous_key, key_size) < 0 &&
-        !summary.has_first_inversion_offset_bytes()) {
-      summary.set_first_inversion_offset_bytes(extent.offset_bytes() +
-                                               summary.record_count() * record_size + offset);
-    }
-    std::swap(key, previous_key);
-  }
-  summary.set_last_key(previous_key, key_size);
-}
-
 // Adds records to the summaries of a task, one extent after the other.
 class ExtentScanner {
  public:
   ExtentScanner(const proto::ScanTask& task, std::optional<sort::RecordLayout> layout,
                 proto::TaskResult& result)
       : task_(task), layout_(std::move(layout)), result_(result) {
+    if (layout_) order_checker_.emplace(*layout_);
     result_.clear_scans();
     while (result_.scans_size() < task.extents_size()) result_.add_scans();
   }
 
+  // The checksums and the order check pass over each part while it is in the cache.
   void add_records(int extent_index, std::span<const std::byte> records) {
-    const proto::Extent& extent = task_.extents(extent_index);
-    proto::ScanSummary& summary = *result_.mutable_scans(extent_index);
-    const uint32_t record_size = task_.record_size();
-    summary.set_checksum(summary.checksum() + sort::compute_record_checksum(records, record_size));
-    if (const uint64_t block_bytes = task_.block_bytes(); block_bytes != 0) {
-      if (!block_hasher_) block_hasher_.emplace(block_bytes, extent.offset_bytes() / block_bytes);
-      block_hasher_->add_bytes(records);
+    const size_t part_bytes = output::get_block_bytes(task_.record_size());
+    for (size_t offset = 0; offset < records.size(); offset += part_bytes) {
+      add_part(task_.extents(extent_index),
+               records.subspan(offset, std::min(part_bytes, records.size() - offset)),
+               *result_.mutable_scans(extent_index));
     }
-    if (layout_) {
-      set_crc_sum(get_crc_sum(summary) + sort::compute_crc_sum(records, record_size), summary);
-      check_order(*layout_, extent, records, summary);
-    }
-    summary.set_record_count(summary.record_count() + records.size() / record_size);
   }
 
   void end_extent(int extent_index, const Status& corruption) {
@@ -75,8 +43,46 @@ class ExtentScanner {
   }
 
  private:
+  void add_part(const proto::Extent& extent, std::span<const std::byte> records,
+                proto::ScanSummary& summary) {
+    const uint32_t record_size = task_.record_size();
+    const sort::OrderedChecksum ordered =
+        layout_ ? check_order(extent, records, summary) : sort::OrderedChecksum();
+    summary.set_checksum(
+        summary.checksum() + ordered.checksum +
+        sort::compute_record_checksum(records.subspan(ordered.size_bytes), record_size));
+    if (const uint64_t block_bytes = task_.block_bytes(); block_bytes != 0) {
+      if (!block_hasher_) block_hasher_.emplace(block_bytes, extent.offset_bytes() / block_bytes);
+      block_hasher_->add_bytes(records);
+    }
+    if (layout_) {
+      set_crc_sum(get_crc_sum(summary) + sort::compute_crc_sum(records, record_size), summary);
+    }
+    summary.set_record_count(summary.record_count() + records.size() / record_size);
+  }
+
+  // Returns the checksum of the records before the first inversion among them.
+  sort::OrderedChecksum check_order(const proto::Extent& extent, std::span<const std::byte> records,
+                                    proto::ScanSummary& summary) const {
+    const uint32_t record_size = task_.record_size();
+    sort::OrderedChecksum ordered;
+    if (summary.record_count() == 0)
+      summary.set_first_key(layout_->get_normalized_key(records.data()));
+    if (summary.record_count() == 0 ||
+        layout_->compare_key(records.data(), summary.last_key()) >= 0) {
+      ordered = order_checker_->compute_checksum(records);
+    }
+    if (ordered.size_bytes < records.size() && !summary.has_first_inversion_offset_bytes()) {
+      summary.set_first_inversion_offset_bytes(
+          extent.offset_bytes() + summary.record_count() * record_size + ordered.size_bytes);
+    }
+    summary.set_last_key(layout_->get_normalized_key(records.last(record_size).data()));
+    return ordered;
+  }
+
   const proto::ScanTask& task_;
   const std::optional<sort::RecordLayout> layout_;
+  std::optional<sort::OrderChecker> order_checker_;  // With layout_.
   proto::TaskResult& result_;
   std::optional<output::BlockHasher> block_hasher_;  // Of the current extent.
 };
@@ -94,13 +100,10 @@ Status scan_frames(const proto::ScanTask& task, std::span<std::byte> buffer, Ext
     output::FrameReader frames(extent.file(), block_bytes);
     Status status;
     for (uint64_t offset = 0; status.ok() && offset < extent.size_bytes(); offset += max_bytes) {
-      std::span<std::byte> records =
+      const std::span<std::byte> records =
           record_buffer.first(std::min(extent.size_bytes() - offset, max_bytes));
       status = frames.read_blocks(extent.offset_bytes() + offset, records, buffer);
-      // The checksums and the order check pass over a block while it is in the cache.
-      while (status.ok() && !records.empty()) {
-        scanner.add_records(index, take_prefix(records, std::min(records.size(), block_bytes)));
-      }
+      if (status.ok()) scanner.add_records(index, records);
       const double fraction = index + static_cast<double>(offset) / extent.size_bytes();
       if (on_progress) RS_RETURN_IF_ERROR(on_progress(fraction / task.extents_size()));
     }

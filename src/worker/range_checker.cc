@@ -1,7 +1,6 @@
 #include "worker/range_checker.h"
 
 #include "output/checksum_staging.h"
-#include "sort/checksum.h"
 
 namespace rangesort::worker {
 namespace {
@@ -18,9 +17,7 @@ RangeChecker::RangeChecker(sort::RecordFormat format)
     : format_(std::move(format)),
       state_{.block_hasher =
                  output::BlockHasher(output::get_block_bytes(format_.get_unit_size()))} {
-  if (format_.has_rows()) return;
-  key_words_ = sort::make_key_words(format_.get_layout(), sizeof(uint64_t));
-  contiguous_key_ = sort::ContiguousKey::create(format_.get_layout());
+  if (!format_.has_rows()) order_checker_.emplace(format_.get_layout());
 }
 
 Status RangeChecker::add_records(std::span<const std::byte> records) {
@@ -32,8 +29,7 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
   } else if (layout.compare_key(records.data(), summary.last_key()) < 0) {
     return make_order_error(summary.record_count());
   }
-  const auto [checksum, ordered_bytes] =
-      sort::compute_ordered_checksum(records, record_size, key_words_, contiguous_key_);
+  const auto [checksum, ordered_bytes] = order_checker_->compute_checksum(records);
   if (ordered_bytes < records.size()) {
     return make_order_error(summary.record_count() + ordered_bytes / record_size);
   }

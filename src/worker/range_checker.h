@@ -6,13 +6,11 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/status.h"
 #include "output/block_checksums.h"
 #include "proto/job.pb.h"
-#include "sort/contiguous_key.h"
-#include "sort/key_words.h"
+#include "sort/checksum.h"
 #include "sort/record_format.h"
 #include "sort/row.h"
 #include "storage/storage.h"
@@ -51,8 +49,7 @@ class RangeChecker {
 
  private:
   const sort::RecordFormat format_;
-  std::vector<sort::KeyWord> key_words_;
-  std::optional<sort::ContiguousKey> contiguous_key_;
+  std::optional<sort::OrderChecker> order_checker_;  // Not for rows.
   State state_;
 };
 
