@@ -26,6 +26,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [overlap-rule](overlap-rule.md): one overlap rule.
 - [dataset-sync](dataset-sync.md): what `dataset sync` decides itself, and what it leaves to a job.
 - [dataset-correction-chains](dataset-correction-chains.md): corrections that meet other changes.
+- [moved-inputs](moved-inputs.md): an input moves only by a declaration.
 - [dataset-job-cleanup](dataset-job-cleanup.md): the cleanup of a dataset's job.
 
 ## Sorting on one worker

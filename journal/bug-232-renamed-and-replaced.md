@@ -21,7 +21,7 @@ A model reviewer tried these kinds of evidence.
 | Evidence | Result |
 |---|---|
 | Common records | Used already: with 400 of 500 records unchanged, `b.dat` is pending. |
-| The same name but for `.gz` | Not used, although it tells the histories apart: [bug 264](bug-264-correction-with-another-compression.md) |
+| The same name but for `.gz` | Used since [bug 264](bug-264-correction-with-another-compression.md) |
 | Equal size or keys | Not run. Batches of a fixed size have the first in B, and a correction of the keys lacks the second in A. |
 | Other sorted files of the night are still listed | Not run. It fails for a night of one file, and for input that is archived file by file. |
 

@@ -1,8 +1,6 @@
 # Bug 260: a corrected file of a moved input is sorted beside its old content
 
-State: open
-
-Known issue: After the input has moved, a wholly corrected file can count as new, so that its old records stay; sync the new directory once, complete and unchanged, before any correction.
+State: fixed
 
 Found by a model tester.
 
@@ -26,6 +24,10 @@ A correction that overlaps its old content is pending instead.
 2. Make a file pending if it has a recorded relative path and the partition has no evidence, once another partition has moved between the same templates.
 3. Write the aliases for all movable rows, listed or not, so that a later file finds its row.
 
+## Fix
+
+A file with a recorded name and other content is pending, whatever the other files are. A declared move covers all recorded files, listed or not. See [moved inputs](moved-inputs.md), which replaced the proposal.
+
 ## Tests
 
-`test_move_is_recognized_after_16_corrected_files` and `test_corrected_file_of_a_moved_input_replaces_its_source` are expected failures.
+In `tests/datasets/test_dataset_moved_input.py`: `test_other_content_in_a_new_directory_is_pending_until_the_printed_declaration`, `test_declared_move_covers_many_files_and_those_that_arrive_later`.

@@ -1,8 +1,6 @@
 # Bug 261: a stale file in the former input keeps corrected content
 
-State: open
-
-Known issue: While a copied input's former directory exists, the correction of a file that was renamed or duplicated in the new one keeps the old records too; delete the former directory after the copy.
+State: fixed
 
 Found by a model tester's random sequences: 3 of the 9 with a copied input, and none of 48 others.
 
@@ -18,6 +16,10 @@ The input is copied, and both directories stay. In the new one, `a.dat` is renam
 
 A file in a former directory holds no content once the partition has a row for its relative path in a present one. Keep the retraction from releasing its aliases whenever such a holder is listed.
 
+## Fix
+
+A correction is pending while its old content is in a directory that may be a copy. After a declared move, the former files keep no content alive. See [moved inputs](moved-inputs.md), which replaced the proposal.
+
 ## Tests
 
-`test_stale_file_of_another_name_keeps_no_corrected_content` is an expected failure.
+In `tests/datasets/test_dataset_moved_input.py`: `test_stale_file_of_another_name_keeps_no_corrected_content`.

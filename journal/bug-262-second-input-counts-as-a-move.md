@@ -1,8 +1,6 @@
 # Bug 262: a second input directory replaces the files of the first
 
-State: open
-
-Known issue: With `--changed-files replace`, a new input directory that has one equal file of a partition replaces that partition's other files of equal names, unless the command names both directories and those files are present; use distinct file names.
+State: fixed
 
 Found by a model tester.
 
@@ -31,6 +29,10 @@ Requiring a former directory in `read_movable_rows` was tried, and changed nothi
 
 Bugs 260 to 263 have one cause. `input_relocation.cc` infers a move from equal files, which is the kind of inference that the log replaced, and each of its repairs has brought new finds. The rule should change: a partition's directory moves only by a logged declaration, and without one, a file in a new directory that has a recorded relative path and other content is pending.
 
+## Fix
+
+No move is inferred. The second directory's file is pending until one of the two declarations. See [moved inputs](moved-inputs.md), which replaced the proposal.
+
 ## Tests
 
-`test_sync_has_the_files_of_its_input_after_a_sync_of_a_similar_one` and `test_added_input_replaces_no_archived_file_of_an_input_that_is_still_named` are expected failures.
+In `tests/datasets/test_dataset_moved_input.py`: `test_other_content_in_a_new_directory_is_pending_until_the_printed_declaration`.

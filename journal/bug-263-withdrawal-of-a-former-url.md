@@ -1,8 +1,6 @@
 # Bug 263: the withdrawal of a moved and corrected file's former URL removes nothing
 
-State: open
-
-Known issue: If a file was corrected after its input moved, `dataset withdraw` of its former URL exits with 0 and leaves the corrected records; name its present URL.
+State: fixed
 
 Found by a model tester.
 
@@ -18,6 +16,10 @@ The command prints `notice: the dataset has no records of these files`. Without 
 
 Refuse a URL whose last source was replaced through another URL, with exit status 2 and that URL in the message.
 
+## Fix
+
+`withdraw` refuses a URL whose content was corrected under another URL, and names that URL. This covers a renamed file too. See [moved inputs](moved-inputs.md), which replaced the proposal.
+
 ## Tests
 
-`test_withdrawal_of_a_former_url_is_refused_or_removes_the_correction` is an expected failure.
+In `tests/datasets/test_dataset_moved_input.py`: `test_withdrawal_of_a_former_url_is_refused_after_a_correction`.

@@ -1,8 +1,6 @@
 # Bug 264: a correction with another compression suffix is sorted beside the old content
 
-State: open
-
-Known issue: If `a.dat` is replaced by a wholly corrected `a.dat.gz` between two syncs, the dataset has both contents; keep the exact name, or withdraw the old file.
+State: fixed
 
 Found by a model tester in the review of [bug 232](bug-232-renamed-and-replaced.md).
 
@@ -18,6 +16,10 @@ The exit status is 0. Unlike in bug 232, the names show the relation, and the re
 
 Give a new URL the alias row of an unlisted file with its final name, as `find_relocated_files` does for a moved one. Other content is then pending as `changed`, or a correction.
 
+## Fix
+
+A file with the name of an absent one, apart from `.gz` or `.zst`, takes over its history. While both exist, other content is pending. See [moved inputs](moved-inputs.md), which replaced the proposal.
+
 ## Tests
 
-`test_correction_may_change_the_compression_suffix` is an expected failure.
+In `tests/datasets/test_dataset_moved_input.py`: `test_correction_may_change_the_compression_and_be_reverted`.

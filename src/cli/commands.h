@@ -28,6 +28,9 @@ struct DatasetOptions {
   std::string partition_glob;
   std::vector<std::string> file_patterns;
   std::vector<std::string> expired_urls;
+  std::vector<std::string> input_urls;
+  std::string old_input_url;
+  std::string new_input_url;
   std::optional<uint64_t> version;
   std::optional<int64_t> retention_ms;
 };

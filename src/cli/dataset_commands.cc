@@ -3,13 +3,18 @@
 #include <CLI/Option.hpp>
 #include <nlohmann/json.hpp>
 
+#include <filesystem>
+
+#include "base/s3_url.h"
 #include "cli/common_options.h"
+#include "dataset/input_declarations.h"
 #include "dataset/lease.h"
 #include "dataset/maintenance.h"
 #include "dataset/name_patterns.h"
 #include "dataset/snapshot.h"
 #include "dataset/transaction_recovery.h"
 #include "dataset/vacuum.h"
+#include "input/file_names.h"
 
 namespace rangesort::cli {
 namespace {
@@ -63,6 +68,46 @@ void declare_vacuum(OptionSet& set, CommandOptions& options) {
 void declare_abort(OptionSet& set, CommandOptions& options) {
   declare_root(set, options);
   declare_partition(set, options);
+}
+
+void declare_move(OptionSet& set, CommandOptions& options) {
+  declare_root(set, options);
+  set.add_string({"--from", "URL", "The directory or file, as the dataset has recorded it"},
+                 options.dataset.old_input_url)
+      ->required();
+  set.add_url({"--to", "URL", "Where it is now"}, options.dataset.new_input_url)->required();
+  set.add_flag("--dry-run", "Only print the partitions", options.dry_run);
+}
+
+void declare_separation(OptionSet& set, CommandOptions& options) {
+  declare_root(set, options);
+  set.add_strings({"--input", "URL", "Two or more directories"}, options.dataset.input_urls)
+      ->required();
+}
+
+Names move_input(Log& log, const CommandOptions& options) {
+  const std::string& text = options.dataset.old_input_url;
+  std::vector<std::string> old_urls;
+  RS_ASSIGN_OR_RETURN(std::string resolved_url, client::resolve_url_option("--from", text));
+  // The move may have left a symbolic link at the recorded path.
+  if (std::error_code error; !is_s3_url(resolved_url)) {
+    const auto path = (std::filesystem::absolute(text, error) / "").lexically_normal();
+    old_urls.push_back(path.parent_path());
+  }
+  old_urls.push_back(std::move(resolved_url));
+  if (!options.dry_run) RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log));
+  return dataset::move_input(log, old_urls, options.dataset.new_input_url, options.dry_run);
+}
+
+Names separate_inputs(Log& log, const CommandOptions& options) {
+  std::vector<std::string> urls;
+  for (const std::string& text : options.dataset.input_urls) {
+    RS_ASSIGN_OR_RETURN(urls.emplace_back(), client::resolve_url_option("--input", text));
+    if (!input::is_glob(text) && text.find('{') == std::string::npos) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "--input {} must be a directory, without a glob or a placeholder", text);
+  }
+  return dataset::separate_inputs(log, std::move(urls));
 }
 
 Names acknowledge_files(Log& log, const CommandOptions& options) {
@@ -151,6 +196,12 @@ std::vector<Command> add_dataset_commands(std::vector<Command> commands) {
        [](Options options) { return run_change(options, "acknowledged", acknowledge_files); }},
       {"dataset restore", "Let the next sync sort withdrawn files again", file, declare_files,
        [](Options options) { return run_change(options, "restored", restore_files); }},
+      {"dataset move-input", "Declare that input files have moved, so that they keep their history",
+       "sorted --from scans --to /mnt/scans", declare_move,
+       [](Options options) { return run_change(options, "moved", move_input); }},
+      {"dataset separate-inputs", "Declare that equal names in some inputs are different files",
+       "sorted --input north --input south", declare_separation,
+       [](Options options) { return run_change(options, "separated", separate_inputs); }},
       {"dataset expire", "End partitions for good; their files are never sorted again",
        "sorted --partition '2027-01-*'", declare_expire,
        [](Options options) { return run_change(options, "expired", expire_partitions); }},

@@ -72,14 +72,11 @@ class ClaimBuilder {
     }
     // The listing of the plan has found no other file of these in the partition.
     absl::flat_hash_set<uint64_t> planned_hashes;
-    absl::flat_hash_set<uint64_t> covering_hashes;
     options.is_own_holder_present = [&](const ContentHolder& holder) {
       return !planned_hashes.contains(holder.source_hash);
     };
     for (const proto::Retraction& retraction : transaction_.planned_retractions()) {
       planned_hashes.insert(hash_source_id(retraction.source()));
-      if (!retraction.releases_aliases())
-        covering_hashes.insert(hash_source_id(retraction.source()));
       if (is_correction(retraction)) continue;
       options.withdrawn_sources.insert(get_source_key(retraction.source()));
       *draft_.claim.add_retractions() = retraction;
@@ -98,9 +95,6 @@ class ClaimBuilder {
              takes_new_content && files_.size() == pinned_count_ &&
              job_.request().input_options().duplicate_files() != proto::DUPLICATES_KEEP});
     for (proto::Retraction& retraction : list_replacements(lookup_.files, verdicts_)) {
-      if (covering_hashes.contains(hash_source_id(retraction.source()))) {
-        retraction.set_releases_aliases(false);
-      }
       *draft_.claim.add_retractions() = std::move(retraction);
     }
     return {};

@@ -55,7 +55,8 @@ void describe_change(const DatasetChange& change, const proto::DatasetSnapshot& 
     // The members that are not set are empty.
     item.partition = change.begin().partition() + change.pending().partition() +
                      change.options().partition() + change.restore().partition() +
-                     change.vacuum().partition() + change.discard().partition();
+                     change.vacuum().partition() + change.discard().partition() +
+                     change.move().partition();
     get_transaction(change.claim().transaction_id() + change.renew().transaction_id() +
                     change.abort());
   }

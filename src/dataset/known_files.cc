@@ -118,12 +118,13 @@ Result<std::vector<UrlRecord>> find_url_records(const PartitionView& view,
       }
     }
     for (const auto& [file_index, row] : last_rows) {
-      if (restored_hashes.contains(row.entry.source_hash)) continue;
+      const bool is_moved = row.entry.is_moved();
+      if (!is_moved && restored_hashes.contains(row.entry.source_hash)) continue;
       UrlRecord& record = records[file_index];
       const File& file = files[file_index];
       // A checksum file that arrives later is verified once, and may then be deleted.
       if (row.entry.version_hash == hash_file_version(file) &&
-          (file.expected_hashes().empty() ||
+          (is_moved || file.expected_hashes().empty() ||
            row.entry.checksums_hash == hash_expected_checksums(file.expected_hashes()))) {
         record.source_hash = row.entry.source_hash;
       }
@@ -160,7 +161,7 @@ Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& vie
       for (size_t index = 0; index < entries.size(); ++index) {
         const UrlIndexEntry& entry = entries[index];
         holders_by_url.erase(entry.url_hash);
-        if (!source_hashes.contains(entry.source_hash)) continue;
+        if (entry.is_moved() || !source_hashes.contains(entry.source_hash)) continue;
         holders_by_url[entry.url_hash] = {entry.source_hash, entry.url_hash,
                                           make_source_id(table_id, index)};
       }

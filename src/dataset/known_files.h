@@ -36,7 +36,7 @@ proto::SourceId make_source_id(const std::string& table_id, size_t index);
 void remove_repeated_urls(std::vector<proto::InputFile>& files);
 
 // Only the last row for a URL counts in each partition, and none whose source was restored or
-// releases its aliases.
+// releases its aliases, unless it is moved.
 struct UrlRecord {
   bool has_previous_row() const { return previous_table_id != nullptr; }
 
@@ -55,7 +55,7 @@ Result<std::vector<UrlRecord>> find_url_records(const PartitionView& view,
                                                 const proto::JobRequest& request,
                                                 std::span<const File> files);
 
-// A row that is the last for its URL in its partition, committed or claimed.
+// A row that is the last for its URL in its partition, committed or claimed, and is not moved.
 struct ContentHolder {
   uint64_t source_hash = 0;
   uint64_t url_hash = 0;

@@ -153,12 +153,7 @@ Result<std::vector<std::string>> expire_partitions(Log& log, const std::string& 
     Changes changes;
     for (const proto::Partition* partition : partitions) {
       if (partition->is_expired()) continue;
-      if (find_open_transaction(head, partition->name()) != nullptr) {
-        return make_error(StatusCode::kInvalidArgument,
-                          "partition={} has an open transaction: finish it with `rangesort dataset "
-                          "sync`, or end it with `rangesort dataset abort`",
-                          partition->name());
-      }
+      RS_RETURN_IF_ERROR(check_no_open_transaction(head, partition->name()));
       names.push_back(partition->name());
       if (is_dry_run) continue;
       changes.emplace_back().set_expire(partition->name());

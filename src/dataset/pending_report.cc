@@ -38,6 +38,9 @@ std::pair<std::string_view, std::string_view> describe_reason(PendingFile::Reaso
     case PendingFile::DUPLICATED:
       return {"have records that another output holds too",
               "run `dataset withdraw` for one copy, or `dataset acknowledge`"};
+    case PendingFile::AMBIGUOUS:
+      return {"may be corrections of files with other URLs",
+              "declare what they are, as `dataset files` says, and run `dataset sync`"};
     case PendingFile::ORPHANED:
       return {"may be copies of files in an output that the dataset has not adopted",
               "name that output or its merge in `dataset init --expired`, or run `dataset sync "

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "dataset/input_directories.h"
 #include "storage/storage.h"
 
 namespace rangesort::dataset {
@@ -117,6 +118,8 @@ class SnapshotEditor {
         return expire_partition(change.expire());
       case DatasetChange::kDiscard:
         return discard_files(change.discard());
+      case DatasetChange::kMove:
+        return move_input(change.move());
       case DatasetChange::kVacuum:
         return apply_vacuum(change.vacuum());
       case DatasetChange::CHANGE_NOT_SET:
@@ -191,6 +194,9 @@ class SnapshotEditor {
       partition->set_is_expired(adopted.is_expired());
     }
     if (adopted.has_request()) *partition->mutable_request() = adopted.request();
+    if (partition->tables().empty() && adopted.request().input_urls_size() > 1) {
+      *partition->mutable_original_input_urls() = adopted.request().input_urls();
+    }
     RS_RETURN_IF_ERROR(require(!partition->is_expired() || adopted.outputs().empty(),
                                "partition={} has expired, and takes no output", adopted.name()));
     for (const proto::DatasetOutput& output : adopted.outputs()) {
@@ -233,6 +239,9 @@ class SnapshotEditor {
       RS_RETURN_IF_ERROR(check_new_path(transaction.output_path()));
     }
     if (partition->outputs().empty()) *partition->mutable_request() = transaction.request();
+    if (partition->tables().empty() && !transaction.original_input_urls().empty()) {
+      *partition->mutable_original_input_urls() = transaction.original_input_urls();
+    }
     partition->set_series(transaction.series());
     partition->set_has_own_sources(transaction.has_own_sources());
     proto::Transaction& opened = *snapshot_.add_transactions() = transaction;
@@ -403,6 +412,28 @@ class SnapshotEditor {
     return require(partition->is_expired(), "partition={} has not expired", partition->name());
   }
 
+  // The old inputs stay, because late files may still arrive there.
+  Status move_input(const proto::InputMove& move) {
+    RS_RETURN_IF_ERROR(check_no_transaction(move.partition()));
+    RS_ASSIGN_OR_RETURN(proto::Partition* const partition, get_partition(move.partition()));
+    RS_RETURN_IF_ERROR(require(move.table().alias_count() == move.table().row_count(),
+                               "table_id={} of a move must have only aliases",
+                               move.table().table_id()));
+    if (move.has_table()) {
+      (*partition->add_tables() = move.table()).set_commit_version(snapshot_.version());
+    }
+    proto::JobRequest& request = *partition->mutable_request();
+    for (auto* const urls : {request.mutable_input_urls(), request.mutable_prefix_urls()}) {
+      std::set<std::string> known_urls(urls->begin(), urls->end());
+      for (int index = 0, count = urls->size(); index < count; ++index) {
+        const std::optional<std::string> url = find_moved_url(move, urls->Get(index));
+        if (url && known_urls.insert(*url).second) *urls->Add() = *url;
+      }
+    }
+    move_urls(move, *partition->mutable_original_input_urls());
+    return {};
+  }
+
   static Status advance_states(proto::Partition& partition, const auto& paths,
                                RetiredOutput::State earlier_state, RetiredOutput::State state) {
     auto& retired_outputs = *partition.mutable_retired_outputs();
@@ -457,6 +488,15 @@ const proto::Transaction* find_transaction(const proto::DatasetSnapshot& snapsho
 const proto::Transaction* find_open_transaction(const proto::DatasetSnapshot& snapshot,
                                                 std::string_view partition_name) {
   return find_element(snapshot.transactions(), partition_name, &proto::Transaction::partition);
+}
+
+Status check_no_open_transaction(const proto::DatasetSnapshot& snapshot,
+                                 std::string_view partition_name) {
+  if (find_open_transaction(snapshot, partition_name) == nullptr) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "partition={} has an open transaction: finish it with `rangesort dataset "
+                    "sync`, or end it with `rangesort dataset abort`",
+                    partition_name);
 }
 
 const proto::DatasetOutput* find_live_output(const proto::Partition& partition,

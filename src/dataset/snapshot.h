@@ -11,7 +11,8 @@ namespace rangesort::dataset {
 
 // Applies `entry` to its predecessor's snapshot, or entry 0 to an empty one. Returns
 // kFailedPrecondition, and leaves `snapshot` unspecified, if a change breaks one of these rules:
-// - A partition has at most one open transaction, and none while it expires or changes options.
+// - A partition has at most one open transaction, and none while it expires, or its options or
+//   its input's URL change.
 // - An output's path is never reused, except by the rebuild that supersedes it, and no output is
 //   inside another.
 // - A transaction supersedes adjacent live outputs, and retracts only their sources, each once.
@@ -32,6 +33,11 @@ const proto::DatasetOutput* find_live_output(const proto::Partition& partition,
                                              std::string_view path);
 const proto::Retraction* find_retraction(const proto::Partition& partition,
                                          const proto::SourceId& source);
+
+// Returns kInvalidArgument, with the operator's next step, if the partition has an open
+// transaction.
+Status check_no_open_transaction(const proto::DatasetSnapshot& snapshot,
+                                 std::string_view partition_name);
 
 // Whether `path` is, contains or is inside that of a live, retired or reserved output.
 bool is_path_used(const proto::DatasetSnapshot& snapshot, std::string_view path);

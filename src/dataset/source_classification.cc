@@ -38,6 +38,7 @@ SourceSet find_held_sources(std::span<const FileFacts> files,
                             const ClassificationOptions& options) {
   SourceSet sources;
   for (const FileFacts& facts : files) {
+    if (facts.is_moved) continue;
     if (has_previous_content(facts)) {
       sources.insert(facts.previous);
     } else if (!options.keeps_duplicates) {
@@ -68,7 +69,9 @@ Verdict classify_change(const FileFacts& facts, const SourceSet& held_sources,
 
 Verdict classify_content(const FileFacts& facts, const SourceSet& retracted_sources,
                          const ClassificationOptions& options) {
-  if (has_previous_content(facts)) return {.kind = Kind::kAlias, .source = facts.previous};
+  if (has_previous_content(facts)) {
+    return {.kind = Kind::kAlias, .source = facts.previous, .is_moved = facts.is_moved};
+  }
   if (facts.file->size_bytes() == 0) return {};
   if (const KnownSource* const source = find_source(facts.equal_sources, State::kWithdrawn)) {
     return {.kind = Kind::kAlias, .source = source};
@@ -142,7 +145,10 @@ std::vector<Verdict> classify_files(std::span<const FileFacts> files,
   const SourceSet held_sources = find_held_sources(files, options);
   std::map<size_t, Verdict> changes;  // By file index.
   for (size_t index = 0; index < files.size(); ++index) {
-    if (has_changed(files[index])) {
+    if (files[index].ambiguity != nullptr) {
+      changes[index] =
+          make_pending(options.is_expired ? PendingFile::EXPIRED : PendingFile::AMBIGUOUS);
+    } else if (has_changed(files[index])) {
       changes[index] = classify_change(files[index], held_sources, options);
     }
   }
@@ -180,6 +186,7 @@ proto::SourceRow make_source_row(proto::SourceFile file, const Verdict& verdict,
   row.set_record_count(file.size_bytes() / request.record_size());
   *row.mutable_file() = std::move(file);
   if (verdict.source != nullptr) *row.mutable_original() = verdict.source->id;
+  row.set_is_moved(verdict.is_moved);
   row.set_is_kept_duplicate(verdict.kind == Kind::kKeptDuplicate);
   return row;
 }
@@ -201,6 +208,8 @@ PendingFile make_pending_file(std::span<const FileFacts> files, std::span<const 
         fmt::format("the {} is path={} of partition={}",
                     verdict.reason == PendingFile::CHANGED ? "old content" : "source",
                     verdict.source->row.file().url(), verdict.source->partition));
+  } else if (files[index].ambiguity != nullptr) {
+    pending.set_message(*files[index].ambiguity);
   } else if (verdict.earlier_index) {
     pending.set_message("the source is path=" + files[*verdict.earlier_index].file->url());
   } else if (!files[index].overlapping_range_path.empty()) {

@@ -35,6 +35,8 @@ struct FileFacts {
   bool allows_overlap = false;
   bool is_orphaned = false;  // It is pending for that reason, so its content may not be new.
   bool is_sortable = true;   // Otherwise new content stays pending, as late.
+  bool is_moved = false;     // A declared move has left it behind, so it keeps no content alive.
+  const std::string* ambiguity = nullptr;  // Why it may or may not be a correction.
   // What its URL had in this partition. The two lists have no replaced source.
   const KnownSource* previous = nullptr;
   std::vector<const KnownSource*> equal_sources;
@@ -64,6 +66,7 @@ struct Verdict {
   std::optional<size_t> earlier_index = std::nullopt;
   proto::PendingFile::Reason reason = proto::PendingFile::LATE;
   bool retracts_previous = false;  // Never for a pending file.
+  bool is_moved = false;           // Only for an alias.
 };
 
 // Returns one verdict for each of `files`, which are in input order.

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/file_version.h"
+#include "dataset/name_conflicts.h"
 #include "dataset/range_samples.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
@@ -34,6 +35,11 @@ class SourceLookup {
 
   LookupResult& get_result() { return result_; }
 
+  State get_state(const SourceKey& key) const {
+    if (const auto entry = states_.find(key); entry != states_.end()) return entry->second;
+    return claimed_table_ids_.contains(key.first) ? State::kClaimed : State::kLive;
+  }
+
   Status find_previous_sources() {
     std::set<SourceKey> keys;
     for (const UrlRecord& record : result_.records) {
@@ -49,12 +55,20 @@ class SourceLookup {
       const UrlRecord& record = result_.records[index];
       if (!record.has_previous_row()) continue;
       auto entry = rows.find({*record.previous_table_id, record.previous_index});
-      if (entry->second.has_original()) {
+      const proto::SourceRow& own_row = entry->second;
+      if (own_row.is_moved() && own_row.file().version().empty()) continue;
+      if (own_row.has_original()) {
         entry = originals.find(get_source_key(entry->second.original()));
       }
       FileFacts& facts = result_.files[index];
       facts.previous = &add_source(entry->first, entry->second);
-      if (!has_previous_content(facts)) changed_keys_.insert(entry->first);
+      facts.is_moved = own_row.is_moved();
+      if (has_previous_content(facts)) continue;
+      if (facts.is_moved) {
+        facts.previous = nullptr;
+      } else {
+        changed_keys_.insert(entry->first);
+      }
     }
     return find_other_urls();
   }
@@ -165,11 +179,6 @@ class SourceLookup {
     for (const proto::Retraction& retraction : open->claim().retractions()) {
       states_[get_source_key(retraction.source())] = State::kClaimed;
     }
-  }
-
-  State get_state(const SourceKey& key) const {
-    if (const auto entry = states_.find(key); entry != states_.end()) return entry->second;
-    return claimed_table_ids_.contains(key.first) ? State::kClaimed : State::kLive;
   }
 
   KnownSource& add_source(const SourceKey& key, const proto::SourceRow& row) {
@@ -321,6 +330,12 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
   RS_RETURN_IF_ERROR(lookup.find_equal_sources());
   RS_RETURN_IF_ERROR(lookup.find_overlapping_sources());
   RS_RETURN_IF_ERROR(lookup.find_overlapping_ranges());
+  const auto is_live = [&](const SourceKey& key) {
+    return lookup.get_state(key) == State::kLive || lookup.get_state(key) == State::kClaimed;
+  };
+  if (!options.are_files_sorted) {
+    RS_RETURN_IF_ERROR(find_name_conflicts(view, request, options, is_live, result));
+  }
   // A rebuild may read a source from a file that another partition has recorded as its alias.
   for (size_t index = 0; index < files.size(); ++index) {
     FileFacts& facts = result.files[index];
@@ -365,6 +380,20 @@ Result<std::map<SourceKey, proto::SourceRow>> read_rows(const std::string& root_
     }
   }
   return rows;
+}
+
+Status visit_rows(const std::string& root_url, const proto::Partition& partition,
+                  const std::function<void(proto::SourceRow)>& visit_row) {
+  for (const proto::SourceTableInfo& info : partition.tables()) {
+    RS_ASSIGN_OR_RETURN(proto::SourceTable table, read_source_table(root_url, info.table_id()));
+    for (int index = 0; index < table.rows_size(); ++index) {
+      proto::SourceRow& row = *table.mutable_rows(index);
+      row.clear_is_kept_duplicate();
+      if (!row.has_original()) *row.mutable_original() = make_source_id(info.table_id(), index);
+      visit_row(std::move(row));
+    }
+  }
+  return {};
 }
 
 Result<std::vector<OutputSource>> list_output_sources(

@@ -1,6 +1,7 @@
 // Finds in the source tables what source_classification.h needs to know of some files.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -30,6 +31,9 @@ struct LookupOptions {
   std::function<bool(const ContentHolder&)> is_own_holder_present = [](const ContentHolder&) {
     return true;
   };
+  // Whether a listing of the partition's input has shown that it lacks this recorded file.
+  std::function<bool(std::string_view)> is_url_absent = [](std::string_view) { return false; };
+  std::set<std::string_view> named_directory_urls;  // Of the inputs in the command, if known.
   // The files are those of an adopted output, so only a source that they match counts.
   bool are_files_sorted = false;
 };
@@ -42,6 +46,9 @@ struct LookupResult {
   std::map<SourceKey, KnownSource> sources;
   std::vector<FileFacts> files;    // They point into `sources`, and to the given files.
   std::vector<UrlRecord> records;  // For each file.
+  std::deque<std::string> ambiguities;
+  // By the URL of an absent recorded file, the file that has its name with another compression.
+  std::map<std::string, std::string> renamed_urls;
 };
 
 // Finds equal sources in all partitions that share sources with the view's. Finds overlapping ones
@@ -59,6 +66,10 @@ Result<std::vector<bool>> find_committed_content(const PartitionView& view,
 // Returns the rows with these ids. An alias's `original` always has a table id.
 Result<std::map<SourceKey, proto::SourceRow>> read_rows(const std::string& root_url,
                                                         const std::set<SourceKey>& keys);
+
+// Visits the rows of the partition's tables in commit order, each as an alias of its source.
+Status visit_rows(const std::string& root_url, const proto::Partition& partition,
+                  const std::function<void(proto::SourceRow)>& visit_row);
 
 struct OutputSource {
   proto::SourceId id;

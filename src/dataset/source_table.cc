@@ -61,7 +61,8 @@ std::vector<UrlIndexEntry> make_url_index(const proto::SourceTable& table,
     const bool is_foreign = !row.original().table_id().empty();
     entries.push_back({hash_url(file.url()), hash_file_version(file),
                        hash_source_id(is_foreign ? row.original() : own_id),
-                       hash_expected_checksums(file.expected_hashes())});
+                       row.is_moved() ? UrlIndexEntry::kMovedMarker
+                                      : hash_expected_checksums(file.expected_hashes())});
   }
   return entries;
 }

@@ -15,10 +15,13 @@ namespace rangesort::dataset {
 
 // Lets a listing skip a known file unread.
 struct UrlIndexEntry {
+  static constexpr uint64_t kMovedMarker = 1;
+  bool is_moved() const { return checksums_hash == kMovedMarker; }
+
   uint64_t url_hash = 0;        // hash_url
   uint64_t version_hash = 0;    // hash_file_version
   uint64_t source_hash = 0;     // hash_source_id of the row, or of an alias's original.
-  uint64_t checksums_hash = 0;  // hash_expected_checksums
+  uint64_t checksums_hash = 0;  // hash_expected_checksums, or kMovedMarker for a moved row.
 };
 
 uint64_t hash_url(std::string_view url);

@@ -173,15 +173,18 @@ class DatasetSync {
     }
     // A template that is derived from one night's URL may lead to another series' files.
     if (!options_.night || !check_target_mounts(target, planned_snapshot_).ok()) return {};
-    const Result<bool> is_own = is_own_input(view, target, stop_.get_token());
-    if (is_own.value_or(false)) return {};
-    RS_RETURN_IF_ERROR(keep_outage(is_own.status()));
+    const Result<InputComparison> comparison = compare_input(view, target, stop_.get_token());
+    RS_RETURN_IF_ERROR(keep_outage(comparison.status()));
+    if (comparison.ok() && comparison->is_own) return {};
+    if (comparison.ok()) target.unlisted_files = comparison->ambiguous_files;
     const std::string message =
         fmt::format("partition={} was sorted from input={}, and input={} has none of its files",
                     target.name, partition->request().input_urls(0), target.request.input_urls(0));
     if (target.is_primary) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "{}; to add that input, pass the former too, with --input", message);
+      return make_error(StatusCode::kInvalidArgument, "{}; {}", message,
+                        target.unlisted_files.empty()
+                            ? "to add that input, pass the former too, with --input"
+                            : target.unlisted_files[0].message());
     }
     console::print_notice(message + ", so it is left out");
     target.request.clear_input_urls();

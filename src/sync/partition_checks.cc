@@ -4,8 +4,12 @@
 #include <functional>
 #include <map>
 
+#include "base/compressed_name.h"
 #include "base/parallel.h"
+#include "dataset/input_directories.h"
+#include "dataset/pending_changes.h"
 #include "dataset/source_table.h"
+#include "input/file_names.h"
 #include "output/manifest.h"
 #include "proto/input_file.h"
 #include "provenance/overlap.h"
@@ -21,7 +25,7 @@ using NameGetter = std::function<std::string(std::string_view url)>;
 
 struct RecordedFiles {
   std::map<std::string, proto::SourceFile> sources;  // The last with each name.
-  std::vector<proto::InputFile> listed_files;        // They have a source's name and stored size.
+  std::vector<proto::InputFile> listed_files;        // They have a source's name.
 };
 
 Result<RecordedFiles> list_recorded_files(const dataset::PartitionView& view,
@@ -39,9 +43,7 @@ Result<RecordedFiles> list_recorded_files(const dataset::PartitionView& view,
   if (request.input_urls().empty()) return recorded;
   const auto filter_files = [&](std::vector<proto::InputFile>& files) {
     std::erase_if(files, [&](const proto::InputFile& file) {
-      const auto entry = recorded.sources.find(get_name(file.url()));
-      return entry == recorded.sources.end() ||
-             proto::get_stored_bytes(entry->second) != proto::get_stored_bytes(file);
+      return !recorded.sources.contains(get_name(file.url()));
     });
     return Status();
   };
@@ -66,7 +68,9 @@ Result<bool> has_same_headers(const dataset::PartitionView& view, const proto::J
   RS_ASSIGN_OR_RETURN(const RecordedFiles recorded,
                       list_recorded_files(view, request, get_name, stop_token));
   return std::ranges::all_of(recorded.listed_files, [&](const proto::InputFile& file) {
-    return file.header_bytes() == recorded.sources.at(file.url()).header_bytes();
+    const proto::SourceFile& source = recorded.sources.at(file.url());
+    return proto::get_stored_bytes(source) != proto::get_stored_bytes(file) ||
+           file.header_bytes() == source.header_bytes();
   });
 }
 
@@ -91,30 +95,56 @@ Status check_same_format(const dataset::PartitionView& view, const PartitionTarg
                     recorded, given);
 }
 
-Result<bool> is_own_input(const dataset::PartitionView& view, const PartitionTarget& target,
-                          const std::stop_token& stop_token) {
+Result<InputComparison> compare_input(const dataset::PartitionView& view,
+                                      const PartitionTarget& target,
+                                      const std::stop_token& stop_token) {
   const auto& recorded_urls = view.partition.request().input_urls();
   const absl::flat_hash_set<std::string_view> urls(recorded_urls.begin(), recorded_urls.end());
   if (urls.empty() || view.partition.tables().empty() || target.request.input_urls().empty() ||
       std::ranges::any_of(target.request.input_urls(),
                           [&](const std::string& url) { return urls.contains(url); })) {
-    return true;
+    return InputComparison{.is_own = true};
+  }
+  dataset::InputDirectories directories(view, target.request);
+  if (!directories.may_be_copies(input::get_root_url(recorded_urls[0]),
+                                 input::get_root_url(target.request.input_urls(0)))) {
+    return InputComparison{.is_own = true};
   }
   proto::JobRequest request = make_listing_request(
       target, merge_requests(target, view.partition, /*keeps_format=*/true), /*has_outputs=*/true);
   *request.mutable_input_urls() = target.request.input_urls();
+  const auto get_name = [](std::string_view url) {
+    return storage::get_base_name(remove_compression_extension(url));
+  };
   RS_ASSIGN_OR_RETURN(RecordedFiles recorded,
-                      list_recorded_files(view, request, storage::get_base_name, stop_token));
-  std::vector<proto::InputFile>& files = recorded.listed_files;
-  files.resize(std::min(files.size(), kStorageConcurrency));
-  FileCache cache;
-  RS_RETURN_IF_ERROR(read_files(files, request, cache, stop_token));
-  return std::ranges::any_of(cache.contents, [&](const auto& entry) {
-    const Result<proto::SourceFile>& file = entry.second;
-    return file.ok() && provenance::compare_sources(
-                            *file, recorded.sources.at(storage::get_base_name(file->url()))) ==
-                            provenance::Relation::kEqual;
+                      list_recorded_files(view, request, get_name, stop_token));
+  const auto get_source = [&](const std::string& url) -> const proto::SourceFile& {
+    return recorded.sources.at(get_name(url));
+  };
+  const std::span<proto::InputFile> files = recorded.listed_files;
+  std::stable_partition(files.begin(), files.end(), [&](const proto::InputFile& file) {
+    return proto::get_stored_bytes(file) == proto::get_stored_bytes(get_source(file.url()));
   });
+  FileCache cache;
+  RS_RETURN_IF_ERROR(read_files(files.first(std::min(files.size(), kStorageConcurrency)), request,
+                                cache, stop_token));
+  for (const auto& [hash, file] : cache.contents) {
+    if (file.ok() && provenance::compare_sources(*file, get_source(file->url())) ==
+                         provenance::Relation::kEqual) {
+      return InputComparison{.is_own = true};
+    }
+  }
+  InputComparison comparison;
+  for (const proto::InputFile& file : files) {
+    const std::string& url = file.url();
+    const proto::SourceFile& source = get_source(url);
+    comparison.ambiguous_files.push_back(dataset::make_pending_url(
+        url, proto::PendingFile::AMBIGUOUS,
+        fmt::format("path={} has this name; {}", source.url(),
+                    dataset::describe_declarations(view, directories.get_directory(source.url()),
+                                                   directories.get_directory(url)))));
+  }
+  return comparison;
 }
 
 Status check_output_files(const dataset::PartitionView& view) {

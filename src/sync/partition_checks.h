@@ -3,6 +3,7 @@
 
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "dataset/known_files.h"
@@ -16,10 +17,16 @@ namespace rangesort::sync {
 Status check_same_format(const dataset::PartitionView& view, const PartitionTarget& target,
                          const std::stop_token& stop_token);
 
-// Returns whether the target's input URLs are the partition's: one of them is recorded, or they
-// have one of its files under the same name, as after a move.
-Result<bool> is_own_input(const dataset::PartitionView& view, const PartitionTarget& target,
-                          const std::stop_token& stop_token);
+struct InputComparison {
+  // One of the target's input URLs is recorded or declared, or has one of the partition's files
+  // under the same name, as after a move.
+  bool is_own = false;
+  std::vector<proto::PendingFile> ambiguous_files;  // Otherwise, those that have a recorded name.
+};
+
+Result<InputComparison> compare_input(const dataset::PartitionView& view,
+                                      const PartitionTarget& target,
+                                      const std::stop_token& stop_token);
 
 // Returns kDataLoss if a live output is not the one in the log, or lacks a range file.
 Status check_output_files(const dataset::PartitionView& view);

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "dataset/claim_builder.h"
+#include "dataset/input_declarations.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
@@ -12,7 +13,6 @@
 #include "input/input_errors.h"
 #include "proto/input_file.h"
 #include "storage/url.h"
-#include "sync/input_relocation.h"
 #include "sync/partition_request.h"
 #include "sync/pending_update.h"
 #include "sync/rebuild_plan.h"
@@ -33,6 +33,7 @@ struct Outcome {
   std::vector<std::string> unsorted_urls;
   std::vector<proto::Retraction> replacements;
   std::vector<proto::MovedSource> moved_sources;
+  std::map<std::string, std::string> renamed_urls;
 };
 
 class PartitionPlanner {
@@ -44,7 +45,6 @@ class PartitionPlanner {
         target_(target),
         cache_(cache),
         stop_token_(stop_token),
-        directories_(partition_.request(), target.request),
         is_first_(partition_.outputs().empty() && !partition_.is_expired()) {}
 
   Result<PartitionPlan> make_plan() && {
@@ -54,11 +54,12 @@ class PartitionPlanner {
       if (plan_.unsorted_file_count > 0) set_job_request(partition_.name());
       return std::move(plan_);
     }
-    RS_ASSIGN_OR_RETURN(auto aliases, find_relocated_files(view_, request_, directories_, listing_,
-                                                           cache_, stop_token_));
-    for (proto::SourceRow& row : aliases) *plan_.table.add_rows() = std::move(row);
-    if (!aliases.empty()) return std::move(plan_);
     RS_RETURN_IF_ERROR(classify_input(/*allows_corrections=*/true));
+    if (!outcome_.renamed_urls.empty()) {
+      RS_ASSIGN_OR_RETURN(plan_.table, dataset::make_renamed_rows(view_.root_url, partition_,
+                                                                  outcome_.renamed_urls));
+      return std::move(plan_);
+    }
     RS_ASSIGN_OR_RETURN(remaining_entries_, find_remaining_entries(view_, request_, listing_));
     if (is_first_) {
       plan_first_output();
@@ -113,19 +114,18 @@ class PartitionPlanner {
         (*hidden)->url()));
   }
 
-  dataset::LookupOptions make_lookup_options(std::span<const proto::SourceFile> files,
-                                             absl::flat_hash_set<uint64_t> listed_hashes,
+  dataset::LookupOptions make_lookup_options(const absl::flat_hash_set<uint64_t>& listed_hashes,
                                              bool allows_corrections) const {
     dataset::LookupOptions options;
-    for (const proto::SourceFile& file : files) {
-      for (const std::string& url : directories_.list_equivalent_urls(file.url())) {
-        listed_hashes.erase(dataset::hash_url(url));
-      }
+    options.is_own_holder_present = [&](const dataset::ContentHolder& holder) {
+      return listed_hashes.contains(holder.url_hash);
+    };
+    options.is_url_absent = [&](std::string_view url) {
+      return listing_.input.is_complete && !listed_hashes.contains(dataset::hash_url(url));
+    };
+    for (const std::string& url : target_.request.input_urls()) {
+      options.named_directory_urls.insert(input::get_root_url(url));
     }
-    options.is_own_holder_present =
-        [hashes = std::move(listed_hashes)](const dataset::ContentHolder& holder) {
-          return hashes.contains(holder.url_hash);
-        };
     for (const proto::Retraction& withdrawal : target_.withdrawals) {
       options.withdrawn_sources.insert(dataset::get_source_key(withdrawal.source()));
     }
@@ -183,24 +183,22 @@ class PartitionPlanner {
       }
     }
     std::ranges::sort(contents, {}, &proto::SourceFile::url);
-    absl::flat_hash_set<uint64_t> listed_hashes;  // Only a changed file needs them.
-    if (!listing_.changed_urls.empty() || !listing_.unchanged_pending_files.empty()) {
-      listed_hashes = hash_listed_urls(listing_);
-    }
+    if (contents.empty()) return {};
+    const absl::flat_hash_set<uint64_t> listed_hashes = hash_listed_urls(listing_);
     RS_ASSIGN_OR_RETURN(
         const dataset::LookupResult lookup,
         dataset::look_up_sources(view_, request_, contents,
-                                 make_lookup_options(contents, listed_hashes, allows_corrections)));
+                                 make_lookup_options(listed_hashes, allows_corrections)));
     const std::vector<Verdict> verdicts = dataset::classify_files(
         lookup.files, {.replaces_changed_files = target_.replaces_changed_files,
                        .keeps_duplicates = plan_.options.input_options().duplicate_files() ==
                                            proto::DUPLICATES_KEEP,
                        .is_expired = partition_.is_expired()});
+    outcome_.renamed_urls = lookup.renamed_urls;
     outcome_.replacements = dataset::list_replacements(lookup.files, verdicts);
     for (size_t index = 0; index < contents.size(); ++index) {
       const Verdict& verdict = verdicts[index];
       const proto::SourceFile& file = contents[index];
-      if (verdict.retracts_previous) cover_equivalent_files(lookup.files[index], listed_hashes);
       if (verdict.kind == Verdict::Kind::kPending) {
         outcome_.pending_files.push_back(
             dataset::make_pending_file(lookup.files, verdicts, index, request_));
@@ -216,21 +214,6 @@ class PartitionPlanner {
       }
     }
     return {};
-  }
-
-  // The old content must not return from what a migration has left of a corrected file.
-  void cover_equivalent_files(const dataset::FileFacts& facts,
-                              const absl::flat_hash_set<uint64_t>& listed_hashes) {
-    const auto is_listed = [&](const std::string& url) {
-      return listed_hashes.contains(dataset::hash_url(url));
-    };
-    if (std::ranges::none_of(directories_.list_equivalent_urls(facts.file->url()), is_listed))
-      return;
-    for (proto::Retraction& retraction : outcome_.replacements) {
-      if (dataset::is_same_source(retraction.source(), facts.previous->id)) {
-        retraction.set_releases_aliases(false);
-      }
-    }
   }
 
   void add_unread_file(const proto::InputFile& file, const Status& error, uint64_t hash) {
@@ -350,6 +333,10 @@ class PartitionPlanner {
     transaction.set_series(target_.series);
     transaction.set_has_own_sources(target_.has_own_sources);
     *transaction.mutable_request() = plan_.options;
+    if (partition_.tables().empty() && target_.named_input_urls.size() > 1) {
+      transaction.mutable_original_input_urls()->Add(target_.named_input_urls.begin(),
+                                                     target_.named_input_urls.end());
+    }
     if (target_.replaces_changed_files) transaction.set_replaces_changed_files(true);
     set_job_request(transaction.output_path());
     if (dataset::accepts_new_content(partition_, transaction)) {
@@ -365,6 +352,7 @@ class PartitionPlanner {
     for (proto::SourceRow& row : outcome_.rows) *plan_.table.add_rows() = std::move(row);
     std::vector<PendingFile>& entries = remaining_entries_;
     std::ranges::move(outcome_.pending_files, std::back_inserter(entries));
+    entries.insert(entries.end(), target_.unlisted_files.begin(), target_.unlisted_files.end());
     if (!is_first_) {
       for (proto::BadFile file : listing_.input.provenance.bad_files()) {
         const auto& [version, hash] = listing_.conditions[file.url()];
@@ -385,7 +373,6 @@ class PartitionPlanner {
   const PartitionTarget& target_;
   FileCache& cache_;
   const std::stop_token& stop_token_;
-  const InputDirectories directories_;
   const bool is_first_;  // The partition's next output is its first.
   std::set<std::string> rebuilt_paths_;
   proto::JobRequest request_;

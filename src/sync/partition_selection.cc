@@ -112,6 +112,7 @@ class TargetSelector {
         undated_texts_.push_back(text);
         continue;
       }
+      input_templates_.push_back(input);
       RS_RETURN_IF_ERROR(visit_matches(input, [](Candidate& candidate, const std::string& path) {
         candidate.input_texts.push_back(path);
       }));
@@ -250,6 +251,19 @@ class TargetSelector {
     if (!has_inputs) job.input_urls = {options_.root_url};  // A request is invalid without one.
     RS_ASSIGN_OR_RETURN(target.request, client::make_job_request(job));
     if (!has_inputs) target.request.clear_input_urls();
+    return has_sources ? Status() : add_named_inputs(candidate.key, target);
+  }
+
+  Status add_named_inputs(const std::string& key, PartitionTarget& target) const {
+    target.named_input_urls.insert(target.request.input_urls().begin(),
+                                   target.request.input_urls().end());
+    if (options_.job.input_urls.size() < 2 && options_.job.input_list_file.empty()) return {};
+    for (const PathTemplate& input : input_templates_) {
+      const Result<std::string> text = input.format_path(key);
+      if (!text.ok()) continue;
+      RS_ASSIGN_OR_RETURN(std::string url, client::resolve_url_option("--input", *text));
+      target.named_input_urls.insert(std::move(url));
+    }
     return {};
   }
 
@@ -281,6 +295,7 @@ class TargetSelector {
   const std::string series_;
   std::vector<Candidate> candidates_;
   std::map<std::string, size_t> indexes_by_key_;  // Until the candidates are sorted.
+  std::vector<PathTemplate> input_templates_;
   std::vector<std::string> undated_texts_;
   std::string undated_list_file_;
   std::string first_key_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,10 @@ struct PartitionTarget {
   bool has_own_sources = false;
   // The command's options, and those of its input URLs that are this partition's.
   proto::JobRequest request;
+  // Unless it has files already: those URLs, and the absent ones that the templates give it.
+  std::set<std::string> named_input_urls;
+  // Pending entries for a directory that the command has left out of `request`.
+  std::vector<proto::PendingFile> unlisted_files;
   // Recorded input URLs that now belong to a newer partition.
   std::vector<std::string> foreign_input_urls;
   std::vector<std::string> ended_exclusions;  // Canonical patterns.

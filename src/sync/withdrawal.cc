@@ -16,20 +16,48 @@ namespace {
 
 using dataset::SourceKey;
 
-// Returns by URL the source of the partition's last row for each matching URL.
-Result<std::map<std::string, SourceKey>> match_partition_sources(const std::string& root_url,
+bool is_replaced(const proto::DatasetSnapshot& snapshot, const SourceKey& key) {
+  const proto::SourceId source = dataset::make_source_id(key.first, key.second);
+  return std::ranges::any_of(snapshot.partitions(), [&](const proto::Partition& partition) {
+    const proto::Retraction* const retraction = dataset::find_retraction(partition, source);
+    return retraction != nullptr && retraction->kind() == proto::Retraction::REPLACED;
+  });
+}
+
+// Returns by URL the source of the partition's last row for each matching URL. Refuses a URL that
+// its file has left, if the file was corrected since.
+Result<std::map<std::string, SourceKey>> match_partition_sources(const dataset::Log& log,
                                                                  const proto::Partition& partition,
                                                                  dataset::PathMatcher& matcher) {
+  struct LastRow {
+    SourceKey source;
+    bool is_moved = false;
+  };
+  std::map<std::string, LastRow> rows;
+  std::multimap<SourceKey, std::string> changed_urls;  // By their earlier sources.
+  RS_RETURN_IF_ERROR(dataset::visit_rows(log.get_root_url(), partition, [&](proto::SourceRow row) {
+    if (row.record_count() == 0) return;
+    const LastRow next{dataset::get_source_key(row.original()), row.is_moved()};
+    LastRow& last = rows.try_emplace(row.file().url(), next).first->second;
+    if (last.source != next.source) changed_urls.emplace(last.source, row.file().url());
+    last = next;
+  }));
   std::map<std::string, SourceKey> keys_by_url;
-  for (const proto::SourceTableInfo& info : partition.tables()) {
-    RS_ASSIGN_OR_RETURN(const auto table, dataset::read_source_table(root_url, info.table_id()));
-    for (int index = 0; index < table.rows_size(); ++index) {
-      const proto::SourceRow& row = table.rows(index);
-      if (row.record_count() == 0 || !matcher.match_path(row.file().url())) continue;
-      const proto::SourceId& original = row.original();
-      keys_by_url[row.file().url()] = {
-          original.table_id().empty() ? info.table_id() : original.table_id(),
-          row.has_original() ? original.index() : index};
+  for (const auto& [url, row] : rows) {
+    if (matcher.match_path(url)) keys_by_url[url] = row.source;
+  }
+  for (const auto& [url, key] : keys_by_url) {
+    for (auto [entry, end] = changed_urls.equal_range(key); entry != end; ++entry) {
+      const std::string& changed_url = entry->second;
+      const SourceKey& changed_key = rows.at(changed_url).source;
+      if (keys_by_url.contains(changed_url) || changed_key == key ||
+          !(rows.at(url).is_moved || is_replaced(log.get_snapshot(), key))) {
+        continue;
+      }
+      return make_path_error(StatusCode::kInvalidArgument, url,
+                             "the content of path={} was corrected under path={}; name the file's "
+                             "present URL in --file",
+                             url, changed_url);
     }
   }
   return keys_by_url;
@@ -44,8 +72,7 @@ Result<std::set<SourceKey>> find_matching_sources(const dataset::Log& log,
   // By series and URL. An undated URL may have another file in each partition.
   std::map<std::pair<std::string_view, std::string>, std::pair<SourceKey, std::string_view>> uses;
   for (const proto::Partition* const partition : partitions) {
-    RS_ASSIGN_OR_RETURN(const auto keys_by_url,
-                        match_partition_sources(log.get_root_url(), *partition, matcher));
+    RS_ASSIGN_OR_RETURN(const auto keys_by_url, match_partition_sources(log, *partition, matcher));
     for (const auto& [url, key] : keys_by_url) {
       keys.insert(key);
       const auto& [first_key, first_name] =

@@ -119,6 +119,8 @@ def test_former_input_that_still_exists_keeps_no_corrected_content(nights, has_s
     if has_sync_after_copy:
         migrated.run_sync()
     corrected = migrated.deliver_file(f"{FIRST}/a.dat")
+    migrated.run_sync(*REPLACE, expected_status=4)
+    nights.declare_move(migrated)
     migrated.run_sync(expected_status=4)
     migrated.run_sync(*REPLACE)
     late = nights.deliver_file(f"{FIRST}/late.dat")

@@ -135,6 +135,7 @@ def test_files_of_a_moved_input_keep_their_history(dataset, has_sync_after_move,
     corrected = moved.deliver_file(f"{FIRST}/a.dat")
     moved.run_sync(expected_status=4)
     dataset.check_records(parts.values())
+    dataset.declare_move(moved)
     moved.run_sync(*REPLACE)
     dataset.check_records([parts["b"], corrected])
 
@@ -144,6 +145,9 @@ def test_new_input_with_the_names_of_an_archived_one_replaces_nothing(dataset):
     dataset.archive_input(FIRST)
     other = Dataset(dataset.cluster, input_directory="other")
     records = other.deliver_file(f"{FIRST}/a.dat")
+    other.run_sync(*REPLACE, expected_status=4)
+    dataset.check_records([parts["a"]])
+    dataset.declare_separation(other)
     other.run_sync(*REPLACE)
     dataset.check_records([parts["a"], records])
 

@@ -1,4 +1,4 @@
-"""Corrections that are not atomic, or are not recognized."""
+"""Corrections that are not atomic."""
 
 from support.datasets import Dataset
 from support.known_bug import expect_bug, mark_known_bug
@@ -24,17 +24,3 @@ def test_correction_of_a_last_copy_in_another_partition_takes_one_version(cluste
         dataset.run_read("--as-of", version, "--strict", expected_status=1)
     with expect_bug():
         assert partial_versions == []
-
-
-@mark_known_bug(264)
-def test_correction_may_change_the_compression_suffix(cluster):
-    cluster.start(1)
-    dataset = Dataset(cluster, "--changed-files", "replace")
-    dataset.deliver_file("2027-03-01/a.dat")
-    dataset.run_sync()
-    dataset.delete_file("2027-03-01/a.dat")
-    corrected = dataset.deliver_file("2027-03-01/a.dat.gz")
-    result = dataset.run_sync(expected_status=None)
-    assert result.returncode in (0, 4)
-    with expect_bug():
-        assert result.returncode == 4 or dataset.check_records([corrected]) == ""

@@ -114,6 +114,15 @@ class Dataset:
         return self.run_command("withdraw", "--file", self.get_file_url(path),
                                 *self.get_cluster_options(), *options, **arguments)
 
+    def declare_move(self, other, **arguments):
+        """Declares that this input directory has moved to that of the Dataset `other`."""
+        return self.run_command("move-input", "--from", self.get_file_url(""),
+                                "--to", other.get_file_url(""), **arguments)
+
+    def declare_separation(self, other):
+        self.run_command("separate-inputs", "--input", self.get_file_url(""),
+                         "--input", other.get_file_url(""))
+
     def get_status(self):
         return json.loads(self.run_command("status", "--json", expected_status=None).stdout)
 

@@ -1,0 +1,35 @@
+# An input moves only by a declaration
+
+## Problem
+
+`dataset sync` inferred a move from one equal file in a new directory. Each repair of that inference brought new finds: bugs [260](bug-260-move-is-not-recognized.md) to [263](bug-263-withdrawal-of-a-former-url.md), of which 262 lost records. A copied input with a correction, and a second depot with one shared file, leave the same files. No evidence decides between them.
+
+## Rule
+
+Two directories of a partition are *separate*, or they may be copies of each other. Between possible copies, whatever has one right result proceeds: equal content is an alias, and a new name is sorted. What has two is pending as `ambiguous`:
+
+- other content under a recorded relative path, or under that of an earlier input's new file;
+- a changed file whose old content the other directory has or had.
+
+The rule is part of the source lookup, so a job's claim applies it to the files that the command has not read.
+
+| Question | Options | Choice |
+|---|---|---|
+| Is a move a standing rule or an event? | A rule in the settings needs canonical URLs in every index, and an order for chains and reversals. | An event. It writes an alias under the new URL for each recorded file, and marks the old row as moved. All other rules then apply unchanged. A late file in the former directory needs the declaration again, but only if it is corrected. |
+| Does a command that names both directories declare them separate? | Yes: no second subcommand. But a careful migration names both, and its corrections would be added. | Only for partitions that start with both, and later ones. A template counts even if its directory is absent, since a depot may be late. |
+| Is "separate" said of one directory or of a set? | One: its later move would then be silent. | A set |
+| What does a former file hold? | Its content, as an alias does: bug 261 | Nothing. It is skipped while unchanged, and can still serve a rebuild. |
+| Another compression extension? | A declaration | None: the name shows the relation. The old URL must be absent, and its row loses its version, since a reverted object has its old ETag again. |
+
+One requirement remains. If a migration names both directories when a partition starts, and later moves and corrects one of its files without a declaration, that equals two depots from the start.
+
+## Seeded sequences
+
+`tests/chaos/test_moving_inputs.py` moves, copies, renames, duplicates, corrects, compresses, archives and withdraws the files of up to three depots. Its oracle knows files by depot, night and name. The old code failed all of its eight cases. Some hundred seeds of 20 rounds found these wrong guesses in the new code:
+
+| Wrong guess | Rule now |
+|---|---|
+| A URL with a row needs no comparison by name. Its row was withdrawn, and the live content was under another extension. | Only a row with live records counts. |
+| A file that equals one of several files with its name is that one. It was another depot's correction. | The equal file's directory must be one that the command no longer names, and the command must have the other contents too. |
+
+Twice, the oracle was wrong: a depot had archived a file, and its undeclared former directory still listed it. That file keeps its content alive, as any listed copy does. The sequences now archive a depot's former directories too.
