@@ -9,8 +9,9 @@
 
 namespace rangesort::input {
 
-RecordScanner::RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format)
-    : format_(format) {
+RecordScanner::RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format,
+                             uint32_t first_run_index)
+    : format_(format), first_run_index_(first_run_index) {
   split_.set_split_id(split_id);
   while (split_.contents_size() < extent_count) split_.add_contents();
 }
@@ -48,7 +49,7 @@ void RecordScanner::end_extent(int extent_index, const proto::InputFile& file) {
 
 proto::RunSummary& RecordScanner::finish_run() {
   const std::array<uint64_t, 5> identity = {
-      split_.split_id(), static_cast<uint64_t>(split_.runs_size()), run_.record_count(),
+      split_.split_id(), first_run_index_ + split_.runs_size(), run_.record_count(),
       run_.checksum(), std::exchange(run_digest_, 0)};
   run_.set_name(XXH3_64bits(identity.data(), sizeof identity));
   return *split_.add_runs() = std::exchange(run_, {});

@@ -15,7 +15,9 @@ namespace rangesort::input {
 // block, so that each record is loaded into the cache once.
 class RecordScanner {
  public:
-  RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format);
+  // The first record is that of the split's run `first_run_index`.
+  RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format,
+                uint32_t first_run_index = 0);
 
   // For ReadCallbacks. An error of add_records is one of FramingChecker.
   Status add_records(const RecordBlock& block);
@@ -28,6 +30,7 @@ class RecordScanner {
 
  private:
   const RecordFormat format_;
+  const uint64_t first_run_index_;
   proto::MappedSplit split_;
   std::optional<FramingChecker> checker_;  // Of the current extent.
   uint64_t file_weight_ = 0;               // Of the current extent.

@@ -115,7 +115,11 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
   const proto::Attempt& identity = result.attempt();
   end_attempt(worker, identity.attempt_id(), &result);
   delete_dropped_runs(context_, cluster_.workers, worker.index, result);
-  if (identity.kind() == proto::MAP_TASK && !result.has_failure()) keep_late_result(result);
+  if (identity.kind() == proto::MAP_TASK && result.has_split() && !result.has_failure()) {
+    keep_late_result(result);
+    const proto::JobRecord* job = proto::find_job(context_.get_state(), identity.job_id());
+    if (job != nullptr && !job->released()) cluster_.run_starts.add_result(result);
+  }
   if (identity.kind() == proto::MAP_TASK && !result.has_failure() &&
       !is_executing(identity.job_id())) {
     mark_completed(worker, identity);

@@ -9,10 +9,14 @@
 #include "proto/input_file.h"
 #include "worker/input_memory.h"
 #include "worker/run_sorter.h"
+#include "worker/run_start_recorder.h"
 #include "worker/split_writer.h"
 
 namespace rangesort::worker {
 namespace {
+
+// For the run starts of all maps of a worker, outside its arena: about 200 of gzip.
+constexpr uint64_t kMaxRunStartBytes = 2 * kMiB;
 
 // Leaves a file pinned if it is absent, or too short for its extent: the read reports that.
 Status pin_current_versions(storage::ExtentList& extents) {
@@ -41,9 +45,11 @@ class SplitMapper {
   SplitMapper(MapState& state, const InputMemory& memory, double end_fraction = 1)
       : task_(state.task),
         context_(state.context),
+        result_(state.result),
         record_size_(state.run_set.get_format().get_layout().get_record_size()),
         format_{record_size_, task_.record_terminator()},
-        scanner_(task_.split_id(), state.extents.size(), format_),
+        scanner_(task_.split_id(), state.extents.size(), format_, task_.first_run_index()),
+        run_starts_(kMaxRunStartBytes * memory.records.size() / state.resources.arena.get_size()),
         writer_(
             state, memory.records, scanner_.get_split(),
             RunSorter::count_passes(memory.records.size(), record_size_, task_.run_record_count()),
@@ -55,23 +61,34 @@ class SplitMapper {
                 {.format = format_,
                  .memory = memory.decompression,
                  .checks_headers = true,
-                 .checks_hashes = state.checks_hashes},
+                 .checks_hashes = state.checks_hashes,
+                 .checkpoint_interval_bytes = choose_checkpoint_interval()},
                 {std::bind_front(&SplitMapper::add_records, this),
                  std::bind_front(&SplitMapper::end_extent, this),
-                 std::bind_front(&MapProgress::set_read_fraction, &writer_.get_progress())}) {}
+                 std::bind_front(&MapProgress::set_read_fraction, &writer_.get_progress()),
+                 std::bind_front(&RunStartRecorder::add_checkpoint, &run_starts_)}) {}
 
   Status map_split() {
     context_.set_activity(Activity::kInputRead);
     Status status = attach_failure_cause(reader_.open_extents(), ErrorSource::kInput);
     while (status.ok() && !reader_.has_ended()) status = writer_.defer_shortage(map_next_run());
-    return writer_.finish_split(status);
+    RS_RETURN_IF_ERROR(writer_.finish_split(status));
+    run_starts_.move_starts(result_);
+    return {};
   }
 
  private:
+  bool records_run_starts() const { return !task_.writes_no_runs() && !proto::is_segment(task_); }
+  uint64_t choose_checkpoint_interval() const {
+    const uint64_t run_bytes = task_.run_record_count() * record_size_;
+    return records_run_starts() ? RunStartRecorder::choose_checkpoint_interval(run_bytes) : 0;
+  }
+
   Status add_records(const input::RecordBlock& block) {
     context_.set_activity(Activity::kSort);
     const uint64_t record_count = block.records.size() / record_size_;
     Status status = scanner_.add_records(block);
+    if (records_run_starts()) run_starts_.add_records(block, scanner_.get_split().runs_size());
     if (writer_.is_sorting()) sorter_->add_records(record_count);
     writer_.get_progress().add_read_records(record_count);
     context_.set_activity(Activity::kInputRead);
@@ -110,9 +127,11 @@ class SplitMapper {
 
   const proto::MapTask& task_;
   TaskContext& context_;
+  proto::TaskResult& result_;
   const uint32_t record_size_;
   const input::RecordFormat format_;
   input::RecordScanner scanner_;
+  RunStartRecorder run_starts_;
   SplitWriter writer_;
   const RunSorter::Options sort_options_;
   input::InputReader reader_;
@@ -158,7 +177,8 @@ Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
       state.outage_detector,
       attach_failure_cause(storage::OutageDetector::create(urls), ErrorSource::kInput));
   // The other tasks only compare the records with those of a map that has confirmed the hashes.
-  state.checks_hashes = !task.ignores_versions() && !task.writes_no_runs();
+  state.checks_hashes =
+      !task.ignores_versions() && !task.writes_no_runs() && !proto::is_segment(task);
   if (task.ignores_versions()) {
     RS_RETURN_IF_ERROR(
         attach_failure_cause(pin_current_versions(state.extents), ErrorSource::kInput));

@@ -5,6 +5,7 @@
 #include "base/s3_url.h"
 #include "base/threads.h"
 #include "proto/job_error.h"
+#include "proto/run_starts.h"
 #include "storage/mount_table.h"
 
 namespace rangesort::worker {
@@ -93,6 +94,7 @@ Result<std::span<std::byte>> SplitWriter::start_run() {
 
 Status SplitWriter::finish_run(std::unique_ptr<RunBuilder> sorter, const proto::RunSummary& run,
                                bool is_last) {
+  if (proto::is_segment(task_) && !has_bad_file()) RS_RETURN_IF_ERROR(check_segment(is_last));
   const uint64_t unit_count = run.row_bytes() > 0 ? run.row_bytes() : run.record_count();
   if (!is_sorting() || state_.finished_runs.contains(run.name())) {
     return progress_.skip_records(unit_count);
@@ -106,7 +108,8 @@ Status SplitWriter::finish_run(std::unique_ptr<RunBuilder> sorter, const proto::
   if (is_last) {
     while (!background_runs_.empty()) RS_RETURN_IF_ERROR(finish_background_run());
     // A worker keeps the annotations of its runs in memory.
-    if (split_.rejected_count() == 0) *annotation.mutable_split() = describe_split();
+    if (split_.rejected_count() == 0 && !proto::is_segment(task_))
+      *annotation.mutable_split() = describe_split();
   }
   run::RunSummary expected = {run.name(), run.record_count(), run.checksum(), 0,
                               annotation.SerializeAsString()};
@@ -140,8 +143,20 @@ Status SplitWriter::finish_split(Status status) {
   RS_RETURN_IF_ERROR(defer_shortage(status));
   if (has_bad_file()) return attach_failure(first_file_error_, file_failure_);
   RS_RETURN_IF_ERROR(shortage_);
+  if (proto::is_segment(task_)) return check_segment(/*has_ended=*/true);
   *state_.result.mutable_split() = describe_split();
   return {};
+}
+
+Status SplitWriter::check_segment(bool has_ended) const {
+  if (proto::has_expected_runs(task_, split_, has_ended)) return {};
+  Failure failure;
+  failure.set_cause(Failure::INPUT_CHANGED);
+  return attach_failure(
+      make_error(StatusCode::kDataLoss,
+                 "the segment from offset_bytes={} of path={} does not reproduce its runs",
+                 state_.extents[0].offset_bytes(), state_.extents[0].file().url()),
+      failure);
 }
 
 // Thread-safe.

@@ -122,6 +122,7 @@ class SplitWriter {
     std::future<Result<run::RunSummary>> summary;
   };
 
+  Status check_segment(bool has_ended) const;
   void set_sorter_activity(Activity activity);
   Result<run::RunSummary> store_run(RunBuilder& sorter, const run::RunPlan& plan,
                                     const run::RunSummary& expected) const;

@@ -1,12 +1,10 @@
 """Jobs with compressed input under lost workers, takeovers and changing files."""
 
-import gzip
-
 import pytest
 
 from support.checker import read_manifest
 from support.compressors import (COMPRESSORS, compress_gzip, compress_zstd,
-                                 create_compressed_job, make_compressible_records)
+                                 create_compressed_job, make_compressible_records, pad_gzip)
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
 from support.records import Job, make_random_records
@@ -18,25 +16,27 @@ def create_gated_job(cluster, names, *gate_options):
     return GatedJob(cluster, *gate_options, job=job)
 
 
-def pad_gzip(content, size_bytes):
-    """Returns a member of `size_bytes`, with a file name of the necessary length."""
-    member = gzip.compress(content, compresslevel=1)
-    name = b"x" * (size_bytes - len(member) - 1)
-    assert name
-    return member[:3] + b"\x08" + member[4:10] + name + b"\0" + member[10:]
-
-
 @pytest.mark.all_storages
-def test_only_the_maps_of_lost_runs_are_rerun(cluster):
+def test_only_the_lost_runs_are_recomputed(cluster):
     gated_job = create_gated_job(cluster, list(COMPRESSORS))
+    commit_gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=commit_gate.make_rule("publish.start"))
     workers = gated_job.add_workers(3)
     gated_job.run_to_gate()
     holder = max(workers, key=lambda worker: worker.count_faults("map.start"))
-    lost_count = holder.count_faults("map.start")
+    workers.remove(holder)
+    lost_map_count, lost_run_count = holder.count_faults("map.start"), len(holder.list_run_files())
+    kept_paths = {path for worker in workers for path in worker.list_run_files()}
     holder.destroy()
+    gated_job.gate.open()
+    coordinator.wait_for_fault("publish.start")
+    paths = {path for worker in workers for path in worker.list_run_files()}
+    assert kept_paths < paths and len(paths - kept_paths) == lost_run_count
+    commit_gate.open()
     status = gated_job.run_to_success()
-    assert status["maps"]["reruns"] == lost_count
-    assert gated_job.count_starts("map") == status["maps"]["total"] + lost_count
+    assert gated_job.list_events("task_failed") == []
+    assert lost_map_count <= status["maps"]["reruns"] <= lost_run_count
+    assert gated_job.count_starts("map") == status["maps"]["total"] + status["maps"]["reruns"]
 
 
 def test_a_restarted_coordinator_keeps_finished_and_running_streams(cluster):

@@ -346,7 +346,7 @@ void FaultInjector::delete_run() {
   for (auto& [run_set_id, runs] : draw_worker().get_disk().runs) {
     if (runs.empty()) continue;
     const auto run = std::next(runs.begin(), loop_.draw_integer(0, std::ssize(runs) - 1));
-    world_.waste.record_run_loss(run_set_id, run->first);
+    world_.waste.record_run_losses(run_set_id, {run->first});
     runs.erase(run);
   }
 }

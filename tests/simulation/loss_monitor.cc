@@ -332,13 +332,11 @@ void LossMonitor::record_evicted_runs(uint64_t run_set_id) {
 }
 
 void LossMonitor::record_run_losses(Node node, std::optional<uint64_t> only_run_set_id) {
-  std::set<uint64_t> split_ids;  // One attempt recomputes all runs of a split.
   for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs) {
     if (only_run_set_id.value_or(run_set_id) != run_set_id) continue;
-    for (const auto& [name, run] : runs) {
-      if (split_ids.insert(run->description.split_id()).second)
-        world_.waste.record_run_loss(run_set_id, name);
-    }
+    std::vector<uint64_t> names;
+    for (const auto& [name, run] : runs) names.push_back(name);
+    world_.waste.record_run_losses(run_set_id, names);
   }
 }
 

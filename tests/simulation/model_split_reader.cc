@@ -8,6 +8,9 @@ namespace {
 
 using Failure = proto::TaskFailure;
 
+// About five starts, so that those of long streams are thinned.
+constexpr uint64_t kMaxRunStartBytes = 512;
+
 // The framing of a range file is not checked, which would read the payloads.
 const proto::InputFile& describe_as_range_file(const std::string& url) {
   static proto::InputFile file;
@@ -21,7 +24,9 @@ const proto::InputFile& describe_as_range_file(const std::string& url) {
 ModelSplitReader::ModelSplitReader(const ModelInput& input, const proto::MapTask& task)
     : input_(input),
       task_(task),
-      scanner_(task.split_id(), task.extents_size(), {sizeof(Record), proto::TERMINATOR_NONE}) {
+      scanner_(task.split_id(), task.extents_size(), {sizeof(Record), proto::TERMINATOR_NONE},
+               task.first_run_index()),
+      run_starts_(kMaxRunStartBytes) {
   get_split().set_version_hash(task.ignores_versions() ? 0 : task.version_hash());
   for (const proto::Extent& extent : task.extents()) {
     const proto::InputFile& file = extent.file();
@@ -34,6 +39,8 @@ ModelSplitReader::ModelSplitReader(const ModelInput& input, const proto::MapTask
       source.version = file.version();
     }
     record_count_ += source.records.size();
+    // A checkpoint is its version. In other stored bytes, it leads to other records.
+    modifies_last_record_ |= !extent.checkpoint().empty() && extent.checkpoint() != source.version;
   }
 }
 
@@ -73,6 +80,7 @@ std::vector<Record> ModelSplitReader::read_run() {
     read_count_ += count;
     if (modifies_last_record_ && count > 0 && read_count_ == record_count_)
       run.back() |= UINT32_MAX;
+    record_run_start(std::span(run).last(count));
     scan_records(std::span(run).last(count));
     check_file(/*is_at_end=*/count == rest.size());
   }
@@ -80,11 +88,33 @@ std::vector<Record> ModelSplitReader::read_run() {
     scanner_.finish_run();
     get_split().mutable_runs()->rbegin()->set_size_bytes(run.size() * kRecordSize);
   }
+  if (proto::is_segment(task_) && !failure_) check_run_names();
   if (!has_ended()) return run;
   for (proto::MappedSplit::Content& content : *get_split().mutable_contents()) {
     content.set_size_bytes(content.size_bytes() / sizeof(Record) * kRecordSize);
   }
   return run;
+}
+
+// A quarter of the streams have no checkpoint, like one zstd frame. The others lack some.
+void ModelSplitReader::record_run_start(std::span<const Record> records) {
+  if (records.empty()) return;
+  const proto::Extent& extent = task_.extents(extent_index_);
+  const std::string& version = sources_[extent_index_].version;
+  const uint64_t offset_bytes = extent.offset_bytes() + extent_read_count_ * kRecordSize;
+  if (proto::is_compressed(extent.file()) && input_.get_content(version).records.size() % 4 != 0 &&
+      records.front() % 5 != 0) {
+    run_starts_.add_checkpoint(extent_index_, {offset_bytes, version});
+  }
+  run_starts_.add_records({extent_index_, extent.file(), offset_bytes, std::as_bytes(records)},
+                          get_split().runs_size());
+}
+
+void ModelSplitReader::check_run_names() {
+  if (proto::has_expected_runs(task_, get_split(), has_ended())) return;
+  failure_.emplace().set_cause(Failure::INPUT_CHANGED);
+  failure_->set_message("a segment does not reproduce its runs");
+  extent_index_ = task_.extents_size();
 }
 
 void ModelSplitReader::scan_records(std::span<const Record> records) {

@@ -5,11 +5,12 @@
 
 #include "input/record_scanner.h"
 #include "model_input.h"
+#include "worker/run_start_recorder.h"
 
 namespace rangesort::simulation {
 
 // Reads the extents of a map one run at a time. The real RecordScanner digests them, and names the
-// runs.
+// runs, and the real RunStartRecorder finds their starts.
 class ModelSplitReader {
  public:
   // `task` must outlive this object.
@@ -28,6 +29,7 @@ class ModelSplitReader {
   bool has_other_content() const;
   // Has an entry for each run so far.
   proto::MappedSplit& get_split() { return scanner_.get_split(); }
+  void move_run_starts(proto::TaskResult& result) { run_starts_.move_starts(result); }
   // Makes the last record of the split one that the input never had.
   void modify_last_record() { modifies_last_record_ = true; }
 
@@ -38,12 +40,15 @@ class ModelSplitReader {
   };
 
   void scan_records(std::span<const Record> records);
+  void record_run_start(std::span<const Record> records);
+  void check_run_names();
   void check_file(bool is_at_end);
   void add_bad_file(proto::TaskFailure::Cause cause, std::string_view message);
 
   const ModelInput& input_;
   const proto::MapTask& task_;
   input::RecordScanner scanner_;
+  worker::RunStartRecorder run_starts_;
   std::vector<Source> sources_;  // By extent.
   uint64_t record_count_ = 0;
   uint64_t read_count_ = 0;

@@ -136,11 +136,17 @@ Status ModelTask::run_map() {
     }
   }
   if (reader.get_failure()) {
+    if (proto::is_segment(map)) world_.record_event("segment_failed");
     *result_.mutable_failure() = *reader.get_failure();
     return absl::UnknownError("");
   }
+  if (proto::is_segment(map)) {
+    world_.record_event("segment_recomputed");
+    return {};
+  }
   if (reader.has_other_content()) world_.waste.record_loss(task_.attempt());
   *result_.mutable_split() = reader.get_split();
+  reader.move_run_starts(result_);
   return {};
 }
 
@@ -162,6 +168,7 @@ bool ModelTask::draw_modification() {
   if (map.writes_no_runs() || !world_.loop.draw_percent(world_.fault_rates.input_change_percent)) {
     return false;
   }
+  if (proto::is_segment(map)) return true;  // Its checkpoint is damaged, and the input is not.
   const proto::JobRecord* job = world_.checker.find_logged_job(task_.attempt().job_id());
   if (job == nullptr || !job->mapped_splits().contains(map.split_id()) ||
       job->mapped_splits().at(map.split_id()).version_hash() != map.version_hash()) {
@@ -199,7 +206,8 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   const auto run = std::make_shared<StoredRun>(
       StoredRun{description, std::move(records), world_.loop.get_time()});
   sort_stably(run->records);
-  if (reader.has_ended()) *run->description.mutable_split() = reader.get_split();
+  if (reader.has_ended() && !proto::is_segment(task_.map()))
+    *run->description.mutable_split() = reader.get_split();
   world_.waste.handle_stored_run(description);
   worker_.get_disk().runs[run_set_->get_id()][summary.name()] = run;
   world_.losses.record_relocatable_runs(worker_.get_node());
@@ -436,7 +444,8 @@ Status ModelTask::draw_failure() {
   const auto cause = static_cast<proto::TaskFailure::Cause>(
       world_.loop.draw_integer(0, proto::TaskFailure::SCRATCH_FAILED));
   Status status = fail_task(cause, kInjectedFailure);
-  if (cause == proto::TaskFailure::INPUT_CHANGED) world_.record_event("change_claimed");
+  if (cause == proto::TaskFailure::INPUT_CHANGED && !proto::is_segment(task_.map()))
+    world_.record_event("change_claimed");
   if (task_.has_map() && cause == proto::TaskFailure::INPUT_UNREADABLE) {
     proto::BadFile& file = *result_.mutable_failure()->add_bad_files();
     file.set_url(task_.map().extents(0).file().url());

@@ -426,6 +426,8 @@ void ModelWorker::check_map_is_needed(const proto::MapTask& map) const {
     if (reports == worker->memory_.run_report_times_ms.end()) continue;
     const auto runs = worker->disk_.runs.find(get_run_set_id());
     for (const auto& [name, time_ms] : reports->second) {
+      if (proto::is_segment(map) && std::ranges::count(map.expected_run_names(), name) == 0)
+        continue;
       if (runs == worker->disk_.runs.end() || !runs->second.contains(name) ||
           runs->second.at(name)->time_ms > time_ms)
         continue;

@@ -216,7 +216,7 @@ void delete_run_repeatedly(World& world) {
     for (const auto& worker : world.workers) {
       for (auto& [run_set_id, runs] : worker->get_disk().runs) {
         if (!name && !runs.empty()) name = runs.begin()->first;
-        if (runs.erase(name.value_or(0)) > 0) world.waste.record_run_loss(run_set_id, *name);
+        if (runs.erase(name.value_or(0)) > 0) world.waste.record_run_losses(run_set_id, {*name});
       }
     }
     wait_for_event(world, "run_lost");

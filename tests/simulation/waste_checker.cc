@@ -19,7 +19,55 @@ uint64_t get_range_bytes(const proto::Range& range) {
   return record_count * kRecordSize;
 }
 
+bool has_same_leader(const std::string& attempt_id, const std::string& other_id) {
+  return other_id.starts_with(attempt_id.substr(0, attempt_id.find('-')));
+}
+
+std::set<uint64_t> list_segment_runs(const proto::MapTask& map) {
+  std::set<uint64_t> names(map.expected_run_names().begin(), map.expected_run_names().end());
+  for (const uint64_t name : map.skipped_run_names()) names.erase(name);
+  return names;
+}
+
 }  // namespace
+
+void WasteChecker::TaskHistory::record_loss(LostRuns runs) {
+  ++loss_count;
+  lost_runs.push_back(std::move(runs));
+}
+
+void WasteChecker::TaskHistory::match_lost_runs(const proto::Task& task,
+                                                const proto::MappedSplit& result) {
+  const proto::MapTask& map = task.map();
+  const std::string& attempt_id = task.attempt().attempt_id();
+  if (!proto::is_segment(map)) {
+    // A new leader has no run starts, so it reads the whole split instead of adopting segments.
+    const bool continues_recovery =
+        std::ranges::any_of(unfinished_segment_ids,
+                            [&](const auto& id) { return !has_same_leader(attempt_id, id); }) ||
+        std::ranges::any_of(lost_runs, [&](const LostRuns& lost) {
+          return lost.is_divided && std::ranges::any_of(lost.names, [&](uint64_t name) {
+                   return std::ranges::count(map.skipped_run_names(), name) == 0;
+                 });
+        });
+    if (continues_recovery && attempt_count > loss_count) ++loss_count;
+    unfinished_segment_ids.clear();
+    std::erase_if(lost_runs, [](const LostRuns& lost) { return lost.is_divided; });
+    if (!lost_runs.empty()) lost_runs.erase(lost_runs.begin());
+    return;
+  }
+  unfinished_segment_ids.insert(attempt_id);
+  for (LostRuns& lost : lost_runs) {
+    if (std::exchange(lost.is_whole_split, false)) {
+      for (const proto::RunSummary& run : result.runs()) lost.names.insert(run.name());
+    }
+    size_t count = 0;
+    for (const uint64_t name : list_segment_runs(map)) count += lost.names.erase(name);
+    if (count == 0) continue;
+    if (std::exchange(lost.is_divided, true) || attempt_count > loss_count) ++loss_count;
+    return;
+  }
+}
 
 uint64_t WasteChecker::TaskHistory::count_optional_attempts() const {
   return attempt_count - std::min(attempt_count, 1 + loss_count);
@@ -62,11 +110,16 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   if (std::exchange(job_ids_[record.run_set_id()], attempt.job_id()) != attempt.job_id()) {
     world_.losses.record_inherited_losses(record.run_set_id());
   }
-  attempts_[attempt.attempt_id()] = {attempt.job_id(), key};
+  attempts_[attempt.attempt_id()] = {attempt.job_id(), key, list_segment_runs(task.map())};
   JobHistory& job = jobs_[attempt.job_id()];
   if (task.has_map()) handle_map(task, record, job);
   TaskHistory& history = job.tasks[key];
-  if (history.attempt_count > history.loss_count) world_.losses.handle_repeated_assignment();
+  if (history.attempt_count > history.loss_count || proto::is_segment(task.map()))
+    world_.losses.handle_repeated_assignment();
+  if (const auto result = record.mapped_splits().find(key.second);
+      task.has_map() && result != record.mapped_splits().end()) {
+    history.match_lost_runs(task, result->second);
+  }
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
   job.input_bytes = std::max(job.input_bytes, record.input_bytes());
   history.optional_attempt_bytes.resize(history.count_optional_attempts());
@@ -106,10 +159,10 @@ void WasteChecker::handle_map(const proto::Task& task, const proto::JobRecord& r
   history.attempt_bytes.push_back(size_bytes);
   if (has_result) ++history.rerun_count;
   if (has_result && !is_mapped && !proto::is_sealed(record)) ++history.explained_rerun_count;
-  const std::string& attempt_id = task.attempt().attempt_id();  // Starts with the leader's id.
+  if (proto::is_segment(map)) return;
   const bool has_other_session =
       session_end_counts_[history.node] != history.session_end_count ||
-      !history.last_attempt_id.starts_with(attempt_id.substr(0, attempt_id.find('-')));
+      !has_same_leader(task.attempt().attempt_id(), history.last_attempt_id);
   // That result ended with its session, before it was logged.
   if (std::exchange(history.unstored_version_hash, std::nullopt) == map.version_hash() &&
       !is_mapped && has_other_session) {
@@ -220,6 +273,12 @@ void WasteChecker::handle_result(Node node, const proto::TaskResult& result) {
     record_loss(attempt);
   }
   if (attempt.kind() != proto::MAP_TASK || result.has_failure()) return;
+  if (!result.has_split()) {
+    jobs_[attempt.job_id()]
+        .tasks[attempts_.at(attempt.attempt_id()).key]
+        .unfinished_segment_ids.erase(attempt.attempt_id());
+    return;
+  }
   const proto::MappedSplit& split = result.split();
   TaskHistory& task = jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, split.split_id()}];
   if (split.runs().empty() || split.runs().rbegin()->stored_bytes() == 0) {
@@ -234,14 +293,17 @@ void WasteChecker::handle_stored_run(const proto::StoredRun& run) {
   split_ids_[run.name()] = run.split_id();
 }
 
-void WasteChecker::record_run_loss(uint64_t run_set_id, uint64_t name) {
+void WasteChecker::record_run_losses(uint64_t run_set_id, const std::vector<uint64_t>& names) {
   const auto job_id = job_ids_.find(run_set_id);
-  if (job_id != job_ids_.end())
-    ++jobs_[job_id->second].tasks[{proto::MAP_TASK, split_ids_.at(name)}].loss_count;
+  if (job_id == job_ids_.end()) return;
+  std::map<uint64_t, LostRuns> losses;  // By split id.
+  for (const uint64_t name : names) losses[split_ids_.at(name)].names.insert(name);
+  for (auto& [split_id, runs] : losses)
+    jobs_[job_id->second].tasks[{proto::MAP_TASK, split_id}].record_loss(std::move(runs));
 }
 
 void WasteChecker::record_run_deletion(uint64_t run_set_id, uint64_t name) {
-  record_run_loss(run_set_id, name);
+  record_run_losses(run_set_id, {name});
   const auto job_id = job_ids_.find(run_set_id);
   if (job_id != job_ids_.end())
     ++jobs_[job_id->second].tasks[{proto::MAP_TASK, split_ids_.at(name)}].explained_rerun_count;
@@ -251,12 +313,12 @@ void WasteChecker::record_slow_copies(uint64_t run_set_id,
                                       const std::map<uint64_t, RunPointer>& runs) {
   const auto job_id = job_ids_.find(run_set_id);
   if (job_id == job_ids_.end()) return;
-  std::set<uint64_t> split_ids;  // One attempt recomputes all runs of a split.
+  std::vector<uint64_t> names;
   for (const auto& [name, run] : runs) {
     TaskHistory& task = jobs_[job_id->second].tasks[{proto::MAP_TASK, run->description.split_id()}];
-    if (task.slow_copies.insert(run).second && split_ids.insert(run->description.split_id()).second)
-      ++task.loss_count;
+    if (task.slow_copies.insert(run).second) names.push_back(name);
   }
+  record_run_losses(run_set_id, names);
 }
 
 void WasteChecker::record_modification(const proto::Task& task) {
@@ -269,7 +331,8 @@ void WasteChecker::record_loss(const proto::Attempt& attempt) {
   const auto history = attempts_.find(attempt.attempt_id());
   if (history == attempts_.end()) return;
   TaskHistory& task = jobs_[attempt.job_id()].tasks[history->second.key];
-  ++task.loss_count;
+  const std::set<uint64_t>& names = history->second.segment_run_names;
+  task.record_loss({names, /*is_whole_split=*/names.empty()});
   if (task.explained_rerun_count > 0) ++task.explained_rerun_count;
   if (attempt.attempt_id() == task.last_attempt_id) task.is_last_attempt_lost = true;
 }

@@ -47,7 +47,8 @@ class WasteChecker {
   void handle_stored_run(const proto::StoredRun& run);
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
-  void record_run_loss(uint64_t run_set_id, uint64_t name);
+  // For each split, that is one attempt of it, or one of each segment with any of these runs.
+  void record_run_losses(uint64_t run_set_id, const std::vector<uint64_t>& names);
   // The same, if a third party has deleted the run.
   void record_run_deletion(uint64_t run_set_id, uint64_t name);
   // Each of these runs of one holder counts as lost, but only once in a job.
@@ -59,6 +60,12 @@ class WasteChecker {
 
  private:
   using TaskKey = std::pair<proto::TaskKind, uint64_t>;  // With a split id or a range index.
+  // The runs of one split that one loss has taken, and that no attempt has been assigned since.
+  struct LostRuns {
+    std::set<uint64_t> names;
+    bool is_whole_split = false;  // Its runs were unknown, and are not yet in `names`.
+    bool is_divided = false;      // A segment has used the attempt that the loss justifies.
+  };
   struct TaskHistory {
     std::vector<uint64_t> attempt_bytes;  // The true size of each attempt.
     // Of those that no loss had justified when they started. A later attempt may read other files.
@@ -78,9 +85,14 @@ class WasteChecker {
     std::set<RunPointer> slow_copies;
     std::string last_attempt_id;
     bool is_last_attempt_lost = false;
+    std::vector<LostRuns> lost_runs;
+    std::set<std::string> unfinished_segment_ids;  // Of attempts.
 
     uint64_t count_optional_attempts() const;
     uint64_t get_optional_bytes() const;
+    void record_loss(LostRuns runs);
+    // Adds to loss_count if `task` continues a recovery whose first segment has used the loss.
+    void match_lost_runs(const proto::Task& task, const proto::MappedSplit& result);
     // Counts as a loss, unless the last attempt is lost already.
     void record_outdated_result();
   };
@@ -93,6 +105,7 @@ class WasteChecker {
   struct AttemptHistory {
     std::string job_id;
     TaskKey key;
+    std::set<uint64_t> segment_run_names;  // Those to store. Empty unless it is of a segment.
   };
 
   void handle_map(const proto::Task& task, const proto::JobRecord& record, JobHistory& job);

@@ -1,5 +1,6 @@
 """Compressed input files, written by the real programs."""
 
+import gzip
 import struct
 import subprocess
 import tempfile
@@ -15,6 +16,14 @@ def run_compressor(content, *command):
 
 def compress_gzip(content):
     return run_compressor(content, "gzip", "-1")
+
+
+def pad_gzip(content, size_bytes):
+    """Returns a member of `size_bytes`, with a file name of the necessary length."""
+    member = gzip.compress(content, compresslevel=1)
+    name = b"x" * (size_bytes - len(member) - 1)
+    assert name
+    return member[:3] + b"\x08" + member[4:10] + name + b"\0" + member[10:]
 
 
 def compress_zstd(content, *options):

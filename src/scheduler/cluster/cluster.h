@@ -4,12 +4,13 @@
 #include <string>
 
 #include "scheduler/cluster/attempt_table.h"
+#include "scheduler/cluster/run_start_table.h"
 #include "scheduler/cluster/worker_health.h"
 #include "scheduler/cluster/worker_table.h"
 
 namespace rangesort::scheduler {
 
-// What the scheduler knows about the workers, independently of any job.
+// What the scheduler knows about and from the workers, independently of any execution.
 struct Cluster {
   explicit Cluster(Context& context)
       : workers(context), attempts(context, workers), health(context, workers) {}
@@ -21,6 +22,7 @@ struct Cluster {
   WorkerTable workers;
   AttemptTable attempts;
   WorkerHealth health;
+  RunStartTable run_starts;
   // Grows whenever a worker may have become able to take a task, so that heartbeats and other
   // frequent events cause no search for one.
   uint64_t capacity_version = 0;

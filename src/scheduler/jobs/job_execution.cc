@@ -207,9 +207,9 @@ bool JobExecution::try_adopt_attempt(Attempt& attempt) {
   const std::optional<uint32_t> index =
       stage == nullptr ? std::nullopt : stage->find_task(attempt.identity);
   if (!index) return false;
-  if (attempt.identity.kind() == proto::MAP_TASK &&
-      !attempt.identity.attempt_id().starts_with(job_.context.get_options().epoch_id)) {
-    maps_->keep_rerun(*index);
+  if (attempt.identity.kind() == proto::MAP_TASK) {
+    maps_->prepare_adoption(
+        *index, !attempt.identity.attempt_id().starts_with(job_.context.get_options().epoch_id));
   }
   if (stage->find_tasks()->get_need(*index) == Need::kNone) return false;
   attempt.identity.set_index(*index);

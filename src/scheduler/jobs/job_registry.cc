@@ -197,6 +197,7 @@ void JobRegistry::release_job(const proto::JobRecord& job) {
   record.set_release(true);
   if (!job.released()) context_.update_job(job, std::move(record));
   cleanup_.add_job(job);
+  cluster_.run_starts.remove_job(job.job_id());
   context_.run_when_durable([this, run_set_id = job.run_set_id()] {
     released_run_set_ids_.insert(run_set_id);
     for (const Worker& worker : cluster_.workers.get_workers()) {

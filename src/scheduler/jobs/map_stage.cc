@@ -34,9 +34,9 @@ MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failur
       runs_(job.context, job.cluster),
       catalog_(job, runs_),
       tasks_(job.context, job.cluster, catalog_.get_split_count(), create_policy()),
+      recovery_(job, runs_, catalog_, tasks_),
       task_states_(catalog_.get_split_count()),
-      context_message_(create_context_message(job.job, /*requests_inventory=*/true)),
-      are_runs_required_(job.job.phase() != proto::COMMIT) {
+      context_message_(create_context_message(job.job, /*requests_inventory=*/true)) {
   if (proto::is_sealed(job.job)) runs_.set_ranks(partition::rank_runs(job.job));
   for (const Worker& worker : job.cluster.workers.get_workers()) {
     if (worker.is_connected()) handle_worker_joined(job.cluster.workers.get_worker(worker.index));
@@ -51,45 +51,44 @@ MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failur
 }
 
 TaskSet::Policy MapStage::create_policy() {
-  return {.job_id = job_.job.job_id(),
-          .kind = proto::MAP_TASK,
-          .memory = {job_.job.plan().slot_bytes()},
-          .fill_task = [this](proto::Task& task) { fill_task(task); },
-          .rate_worker = [this](const Worker& worker,
-                                uint32_t index) { return rate_worker(worker, index); },
-          // Each window costs one request per holder. But once reducers wait, a spare worker is
-          // better: it starts at once, whereas a reducer first finishes its upload.
-          .occupies_host_cpus =
-              [this](const Worker& worker) {
-                return job_.job.phase() != proto::REDUCE &&
-                       worker.heartbeat.scratch_free_bytes() >= get_run_bytes(0);
-              },
-          .handle_start =
-              [this](Attempt& attempt, bool is_backup) {
-                const RunCatalog::Entry& entry = catalog_.get_entry(attempt.identity.index());
-                const bool is_rerun = job_.job.mapped_splits().contains(entry.split.id());
-                job_.statistics.record_start(attempt, is_rerun, is_backup);
-                if (is_rerun || is_backup) attempt.repeated_bytes = entry.size_bytes;
-                if (insufficient_free_bytes_.contains(attempt.worker_index)) {
-                  record_insufficient_scratch(attempt.worker_index);
-                }
-              },
-          .try_charge_budget =
-              [this](uint32_t index, bool is_trial) {
-                const RunCatalog::Entry& entry = catalog_.get_entry(index);
-                if (!entry.is_size_estimated)
-                  return job_.budget.try_charge(entry.size_bytes, is_trial);
-                return job_.budget.try_charge_unknown_size(index, is_trial,
-                                                           tasks_.runs_on_degraded_worker(index));
-              },
-          // A stream is one map, however large it is.
-          .get_relative_size =
-              [this](uint32_t index) {
-                const uint64_t median_bytes =
-                    catalog_.get_entry(catalog_.get_split_count() / 2).size_bytes;
-                return std::max(1.0, 1.0 * catalog_.get_entry(index).size_bytes /
-                                         std::max<uint64_t>(median_bytes, 1));
-              }};
+  return {
+      .job_id = job_.job.job_id(),
+      .kind = proto::MAP_TASK,
+      .memory = {job_.job.plan().slot_bytes()},
+      .fill_task = [this](proto::Task& task) { fill_task(task); },
+      .rate_worker = [this](const Worker& worker,
+                            uint32_t index) { return rate_worker(worker, index); },
+      // Each window costs one request per holder. But once reducers wait, a spare worker is
+      // better: it starts at once, whereas a reducer first finishes its upload.
+      .occupies_host_cpus =
+          [this](const Worker& worker) {
+            return job_.job.phase() != proto::REDUCE &&
+                   worker.heartbeat.scratch_free_bytes() >= get_run_bytes(0);
+          },
+      .handle_start =
+          [this](Attempt& attempt, bool is_backup) {
+            const uint32_t index = attempt.identity.index();
+            const bool is_rerun = job_.job.mapped_splits().contains(get_entry(index).split.id());
+            job_.statistics.record_start(attempt, is_rerun, is_backup);
+            if (is_rerun || is_backup) attempt.repeated_bytes = get_task_bytes(index);
+            if (insufficient_free_bytes_.contains(attempt.worker_index)) {
+              record_insufficient_scratch(attempt.worker_index);
+            }
+          },
+      .try_charge_budget =
+          [this](uint32_t index, bool is_trial) {
+            if (!get_entry(index).is_size_estimated)
+              return job_.budget.try_charge(get_task_bytes(index), is_trial);
+            return job_.budget.try_charge_unknown_size(index, is_trial,
+                                                       tasks_.runs_on_degraded_worker(index));
+          },
+      // A stream is one map, however large it is.
+      .get_relative_size =
+          [this](uint32_t index) {
+            const uint64_t median_bytes =
+                catalog_.get_entry(catalog_.get_split_count() / 2).size_bytes;
+            return std::max(1.0, 1.0 * get_task_bytes(index) / std::max<uint64_t>(median_bytes, 1));
+          }};
 }
 
 void MapStage::send_cuts() {
@@ -100,6 +99,21 @@ void MapStage::send_cuts() {
   }
 }
 
+uint32_t MapStage::get_split_index(uint32_t task_index) const {
+  const RunRecovery::SegmentTask* task = recovery_.find_segment_task(task_index);
+  return task == nullptr ? task_index : task->split_index;
+}
+
+uint64_t MapStage::get_task_bytes(uint32_t task_index) const {
+  const RunRecovery::SegmentTask* task = recovery_.find_segment_task(task_index);
+  return task == nullptr ? get_entry(task_index).size_bytes : task->segment.size_bytes;
+}
+
+const std::vector<RunName>& MapStage::get_missing_names(uint32_t task_index) const {
+  const RunRecovery::SegmentTask* task = recovery_.find_segment_task(task_index);
+  return task == nullptr ? task_states_[task_index].missing_names : task->missing_names;
+}
+
 uint64_t MapStage::compute_task_hash(uint32_t index) const {
   const RunCatalog::Entry& entry = catalog_.get_entry(index);
   return compute_map_hash(entry.split.id(), entry.version_hash);
@@ -107,11 +121,13 @@ uint64_t MapStage::compute_task_hash(uint32_t index) const {
 
 std::optional<uint32_t> MapStage::find_task(const proto::Attempt& identity) const {
   const auto match = indexes_by_task_hash_.find(identity.task_hash());
-  return match == indexes_by_task_hash_.end() ? std::nullopt : std::optional(match->second);
+  return match == indexes_by_task_hash_.end() ? recovery_.find_task_by_hash(identity.task_hash())
+                                              : match->second;
 }
 
 void MapStage::fill_task(proto::Task& task) const {
-  const uint32_t index = task.attempt().index();
+  const uint32_t task_index = task.attempt().index();
+  const uint32_t index = get_split_index(task_index);
   const RunCatalog::Entry& entry = catalog_.get_entry(index);
   task.mutable_attempt()->set_task_hash(compute_task_hash(index));
   proto::MapTask& map = *task.mutable_map();
@@ -121,29 +137,36 @@ void MapStage::fill_task(proto::Task& task) const {
   map.set_needs_compression(needs_compression_);
   map.set_checks_input_if_full(checks_input_if_full(index));
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
-  for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
+  const auto skip_if_stored = [&](RunName name) {
     // Its disk may be found slow within seconds, and the split would then be read once more.
     const std::optional<WorkerIndex> holder = runs_.find_best_holder(name);
     if (!entry.is_mapped && holder &&
         has_late_probe(job_.context, job_.cluster.workers.get_worker(*holder)))
-      continue;
-    if (!std::ranges::binary_search(task_states_[index].missing_names, name)) {
+      return;
+    if (!std::ranges::binary_search(get_missing_names(task_index), name)) {
       map.add_skipped_run_names(name);
     }
+  };
+  if (const RunRecovery::SegmentTask* segment_task = recovery_.find_segment_task(task_index)) {
+    task.mutable_attempt()->set_task_hash(segment_task->task_hash);
+    restrict_to_segment(segment_task->segment, map);
+    std::ranges::for_each(segment_task->segment.run_names, skip_if_stored);
+  } else {
+    for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) skip_if_stored(name);
   }
 }
 
 uint64_t MapStage::get_run_bytes(uint32_t index) const {
-  const RunCatalog::Entry& entry = catalog_.get_entry(index);
-  return std::min(entry.size_bytes, entry.split.run_record_count() * job_.layout.get_record_size());
+  return std::min(get_task_bytes(index),
+                  get_entry(index).split.run_record_count() * job_.layout.get_record_size());
 }
 
 Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
-  const Task& task = task_states_[index];
+  const Task& task = task_states_[get_split_index(index)];
   const std::set<RunName>& held_names = runs_.get_runs_on(worker.index);
   if (!has_memory_for_plan(worker, job_.job.plan()) || tasks_.lacks_arena(worker, index) ||
-      (catalog_.get_entry(index).is_mapped &&
-       std::ranges::all_of(task.missing_names,
+      (get_entry(index).is_mapped &&
+       std::ranges::all_of(get_missing_names(index),
                            [&](RunName name) { return held_names.contains(name); }))) {
     return Rating::kUnable;
   }
@@ -160,11 +183,11 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
       [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
-  const bool is_repeated = !catalog_.get_entry(index).stored_bytes_by_run.empty();
-  const bool is_avoided = lacks_scratch || (is_repeated && has_late_probe(job_.context, worker)) ||
-                          task.unreadable_host_indexes.contains(worker.host_index) ||
-                          (catalog_.get_entry(index).is_mapped &&
-                           job_.cluster.health.is_host_degraded(worker.host_index));
+  const bool is_repeated = !get_entry(index).stored_bytes_by_run.empty();
+  const bool is_avoided =
+      lacks_scratch || (is_repeated && has_late_probe(job_.context, worker)) ||
+      task.unreadable_host_indexes.contains(worker.host_index) ||
+      (get_entry(index).is_mapped && job_.cluster.health.is_host_degraded(worker.host_index));
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
@@ -319,13 +342,15 @@ void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMe
 void MapStage::handle_result(const Worker& worker, const proto::TaskResult& result) {
   // Several maps may finish before the next heartbeat reports their runs.
   proto::Heartbeat& heartbeat = job_.cluster.workers.get_worker(worker.index).heartbeat;
-  for (const proto::RunSummary& run : result.split().runs()) {
+  for (const proto::StoredRun& run : result.stored_runs()) {
+    if (result.has_failure()) break;
     const uint64_t stored_bytes = std::min(run.stored_bytes(), heartbeat.scratch_free_bytes());
     heartbeat.set_scratch_free_bytes(heartbeat.scratch_free_bytes() - stored_bytes);
     heartbeat.set_scratch_used_bytes(heartbeat.scratch_used_bytes() + stored_bytes);
   }
   if (catalog_.add_stored_runs(worker, result.stored_runs()) > 0) clear_shortage();
-  if (result.has_failure() || catalog_.try_add_result(result.split())) return;
+  if (result.has_failure() || !result.has_split() || catalog_.try_add_result(result.split()))
+    return;
   const uint32_t index = catalog_.find_split(result.split().split_id()).value();
   const proto::Split& split = catalog_.get_entry(index).split;
   Failure failure;
@@ -353,7 +378,7 @@ void MapStage::handle_success(const Attempt& attempt, const proto::TaskResult& r
   insufficient_free_bytes_.erase(attempt.worker_index);
   failed_disk_indexes_.erase(attempt.worker_index);
   // The start of a predecessor's attempt is unknown, and a map that skips its runs only reads.
-  if (result.stored_runs().empty() ||
+  if (result.stored_runs().empty() || !result.has_split() ||
       !attempt.identity.attempt_id().starts_with(job_.context.get_options().epoch_id)) {
     return;
   }
@@ -379,19 +404,12 @@ void MapStage::handle_run_timeout(const Worker& worker, RunName name, const std:
 void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::string& reason) {
   if (!runs_.remove_copy(name, worker.index)) return;
   const uint32_t index = catalog_.find_split_of_run(name).value();
-  const std::string message =
-      fmt::format("run_name={:016x} worker_id={}: {}", name, worker.get_id(), reason);
-  job_.context.record_event(job_.job, "run_lost", message);
+  recovery_.record_lost_copy(worker, name, reason);
   tasks_.record_lost_output(worker.index, index);
-  const int accepted_count = job_.job.accepted_files_size();
-  if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
-  const uint32_t max_loss_count = kPolicy.max_losses_per_run;
-  if (++loss_counts_[name] < max_loss_count) return;
-  job_.error = proto::create_job_error(
-      proto::ErrorCode::kScratchFailed,
-      fmt::format("scratch lost a run {} times: {}", max_loss_count, message),
-      worker.hello.scratch_path());
-  job_.error->set_worker(worker.get_id());
+  update_need(index);
+  if (const std::optional<uint32_t> task_index = recovery_.find_task_of_run(index, name)) {
+    tasks_.record_lost_output(worker.index, *task_index);
+  }
 }
 
 bool MapStage::has_other_host(uint32_t index) const {
@@ -469,6 +487,12 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   const uint32_t index = attempt.identity.index();
   const Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
   Failure::Cause cause = failure.cause();
+  if (const RunRecovery::SegmentTask* task = recovery_.find_segment_task(index)) {
+    if (cause == Failure::ABORTED) return false;
+    recovery_.forbid_division(task->split_index);
+    update_need(task->split_index);
+    return false;
+  }
   if (cause == Failure::ARENA_TOO_SMALL) return false;  // See check_arena_sizes.
   if (cause == Failure::INPUT_UNREADABLE) {
     // The first such attempt had no references, and one host's errors say nothing about the file.
@@ -537,6 +561,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
 
 void MapStage::handle_input_failure(uint32_t index, const proto::TaskFailure& failure) {
   input_failures_[index] = failure;
+  recovery_.end_division(index);
   update_need(index);
   if (failure.cause() != Failure::INPUT_CHANGED || failure.path().empty()) return;
   // The other parts of the file would fail alike.
@@ -566,100 +591,18 @@ bool MapStage::has_read_all_splits() const {
 
 double MapStage::compute_progress() const {
   if (catalog_.get_unmapped_count() == 0) return 1;
-  const double running_bytes = tasks_.sum_progress([&](uint32_t index) {
-    return catalog_.get_entry(index).is_mapped ? 0 : catalog_.get_entry(index).size_bytes;
-  });
+  const double running_bytes = tasks_.sum_progress(
+      [&](uint32_t index) { return get_entry(index).is_mapped ? 0 : get_task_bytes(index); });
   return (catalog_.get_mapped_bytes() + running_bytes) /
          std::max<uint64_t>(job_.job.input_bytes(), 1);
 }
 
-bool MapStage::has_available_copy(RunName name) const {
-  return std::ranges::any_of(runs_.get_holders(name), [&](WorkerIndex holder) {
-    return job_.cluster.health.get_health(holder).runs != Availability::kLost &&
-           !job_.cluster.workers.get_worker(holder).draining;
-  });
-}
-
-bool MapStage::needs_holder(const Worker& worker) const {
-  return are_runs_required_ &&
-         std::ranges::any_of(runs_.get_runs_on(worker.index), [&](RunName name) {
-           return runs_.find_best_holder(name) == worker.index;
-         });
-}
-
-bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
-  const auto slowness = job_.cluster.health.get_serving().get_slowness(holder);
-  if (!slowness) return false;
-  const proto::JobRecord& job = job_.job;
-  const double remaining_fraction = 1 - 1.0 * job.accepted_files_size() / job.plan().range_count();
-  const double unread_bytes = remaining_fraction * job.shuffle_bytes() /
-                              std::max<size_t>(catalog_.get_run_count(), 1) *
-                              runs_.get_runs_on(holder).size();
-  // Reduces take at least as long as maps did, and a holder that keeps that pace delays nothing.
-  const auto map_phase = job.phase_ms().find(proto::MAP);
-  const std::chrono::duration<double> remaining_time =
-      remaining_fraction * Duration(map_phase == job.phase_ms().end() ? 0 : map_phase->second) +
-      tasks_.get_stragglers().get_median_duration().value_or(Duration());
-  const double relative_speed = slowness->bytes_per_second * remaining_time.count() / unread_bytes;
-  return slowness->duration * (1 - relative_speed) > kPolicy.max_holder_delay;
-}
-
-Need MapStage::compute_run_need(RunName name, bool is_running) {
-  const Availability availability = runs_.get_availability(name);
-  if (!are_runs_required_) {
-    // A running rerun continues, because the commit may revoke a range and need the run again.
-    const bool has_healthy_copy =
-        availability == Availability::kAvailable && has_available_copy(name);
-    return is_running && !has_healthy_copy ? Need::kOptional : Need::kNone;
-  }
-  if (availability == Availability::kLost) return Need::kRequired;
-  if (!has_available_copy(name)) return Need::kRelocation;
-  // A suspect holder may run only briefly, and reducers that yield their memory to reruns stop
-  // reporting an unreachable one. So a running rerun continues until a holder has fully recovered.
-  const auto has_recovered = [&](WorkerIndex holder) {
-    return job_.cluster.is_responsive(holder) &&
-           !job_.cluster.health.get_links().is_reported(holder);
-  };
-  if (is_running && std::ranges::none_of(runs_.get_holders(name), has_recovered)) {
-    return Need::kOptional;
-  }
-  const auto is_at_risk = [&](WorkerIndex holder) {
-    return job_.cluster.health.get_health(holder).runs == Availability::kAtRisk;
-  };
-  if (availability == Availability::kAvailable ||
-      std::ranges::count_if(runs_.get_holders(name), is_at_risk) > 1) {
-    return Need::kNone;
-  }
-  const WorkerIndex holder = *runs_.find_best_holder(name);
-  if (is_rerun_faster_than_waiting(holder)) return Need::kRelocation;
-  // Otherwise it is or was only slow, and still serves its runs.
-  const bool is_unreachable =
-      job_.cluster.health.get_health(holder).state >= HealthState::kUnreachable;
-  return is_unreachable || is_running ? Need::kOptional : Need::kNone;
-}
-
-void MapStage::update_need(uint32_t index) {
-  const RunCatalog::Entry& entry = catalog_.get_entry(index);
-  std::vector<RunName>& missing_names = task_states_[index].missing_names;
-  missing_names.clear();
+void MapStage::update_need(uint32_t index, bool may_divide) {
+  RunRecovery::Demand demand = recovery_.assess_split(index);
+  task_states_[index].missing_names = std::move(demand.missing_names);
   delayed_indexes_.erase(index);
-  Need need = entry.is_mapped ? Need::kNone : Need::kRequired;
-  bool has_lost_run = false;
-  for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
-    const Need run_need = compute_run_need(name, tasks_.is_running(index));
-    // A map that must read the split anyway saves the later move of a run that is at risk.
-    if (run_need != Need::kNone ||
-        (!entry.is_mapped && runs_.get_availability(name) == Availability::kAtRisk)) {
-      missing_names.push_back(name);
-    }
-    need = std::max(need, run_need);
-    const std::optional<WorkerIndex> holder = runs_.find_best_holder(name);
-    has_lost_run |= runs_.get_availability(name) == Availability::kLost;
-    if (has_lost_run ||
-        (holder && job_.cluster.health.get_health(*holder).state >= HealthState::kUnreachable)) {
-      delayed_indexes_.insert(index);
-    }
-  }
+  if (demand.delays_reducers) delayed_indexes_.insert(index);
+  Need need = demand.need;
   // Another attempt has succeeded, or a holder has returned.
   if (need == Need::kNone) {
     input_failures_.erase(index);
@@ -667,9 +610,13 @@ void MapStage::update_need(uint32_t index) {
   }
   if (inherited_rerun_indexes_.contains(index)) need = std::max(need, Need::kOptional);
   const bool has_input_failure = input_failures_.contains(index);
-  tasks_.set_need(index, has_input_failure ? Need::kNone : need);
+  if (may_divide && need != Need::kNone && !has_input_failure && !tasks_.is_running(index)) {
+    recovery_.try_divide_split(index);
+  }
+  const bool is_divided = recovery_.update_segments(index);
+  tasks_.set_need(index, has_input_failure || is_divided ? Need::kNone : need);
   if (tasks_.get_required_count() == 0) clear_shortage();
-  if (has_input_failure && has_lost_run && job_.job.phase() == proto::REDUCE &&
+  if (has_input_failure && demand.has_lost_run && job_.job.phase() == proto::REDUCE &&
       !job_.needs_restart) {
     job_.context.record_event(job_.job, "job_unsealed", input_failures_.at(index).message());
     job_.set_phase(proto::MAP);
@@ -677,10 +624,14 @@ void MapStage::update_need(uint32_t index) {
   }
 }
 
-void MapStage::keep_rerun(uint32_t index) {
-  if (!catalog_.get_entry(index).is_mapped) return;
-  inherited_rerun_indexes_.insert(index);
-  update_need(index);
+void MapStage::prepare_adoption(uint32_t index, bool is_of_earlier_epoch) {
+  if (recovery_.find_segment_task(index) != nullptr || !catalog_.get_entry(index).is_mapped ||
+      recovery_.has_running_segment(index)) {
+    return;
+  }
+  if (is_of_earlier_epoch) inherited_rerun_indexes_.insert(index);
+  recovery_.end_division(index);
+  update_need(index, /*may_divide=*/false);
 }
 
 void MapStage::update_needs() {
@@ -693,8 +644,7 @@ void MapStage::update_needs() {
     if (const std::optional<uint32_t> index = catalog_.find_split_of_run(name))
       indexes.insert(*index);
   }
-  const bool are_required = job_.job.phase() != proto::COMMIT;
-  if (std::exchange(are_runs_required_, are_required) != are_required) {
+  if (recovery_.follow_phase()) {
     for (uint32_t index = 0; index < task_states_.size(); ++index) indexes.insert(index);
   }
   for (const uint32_t index : indexes) update_need(index);

@@ -9,14 +9,15 @@
 #include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/read_timeout_monitor.h"
 #include "scheduler/jobs/run_catalog.h"
+#include "scheduler/jobs/run_recovery.h"
 #include "scheduler/jobs/run_table.h"
 #include "scheduler/jobs/stage.h"
 
 namespace rangesort::scheduler {
 
 // Gets a result for every split, and keeps every run available until all ranges are accepted. A map
-// is required while its split has no result, or one of its runs has only lost copies. It relocates
-// runs from a draining or slow holder, and is optional if a run's one copy is at risk.
+// is required while its split has no result; RunRecovery decides about later ones. An `index` is
+// that of a split and of its task, or where a segment can have the task, that of any task.
 // Requires: the job has a plan, and its splits stay the same.
 class MapStage final : public Stage {
  public:
@@ -55,17 +56,17 @@ class MapStage final : public Stage {
   // The holder has failed to read the run, but may recover.
   void handle_run_timeout(const Worker& worker, RunName name, const std::string& reason);
 
-  // Call before adopting a map from an earlier epoch. A rerun continues although its runs seem
-  // available, because this epoch has yet to find out which holders are slow or unreachable.
-  void keep_rerun(uint32_t index);
+  // Call before adopting a map. That of a whole split precedes segments that have not started. A
+  // rerun from an earlier epoch continues although its runs seem available, because this epoch has
+  // yet to find out which holders are slow or unreachable.
+  void prepare_adoption(uint32_t index, bool is_of_earlier_epoch);
   // Decides which maps are needed.
   void update_needs();
   // True while a worker that may hold runs has not listed them.
   bool is_awaiting_runs() const;
   // Whether some run is missing, or only on a holder that does not answer.
   bool is_delaying_reducers() const { return !delayed_indexes_.empty(); }
-  // Whether `worker` holds the best copy of a run that reducers may still read.
-  bool needs_holder(const Worker& worker) const;
+  bool needs_holder(const Worker& worker) const { return recovery_.needs_holder(worker); }
 
  private:
   struct Shortage {
@@ -73,7 +74,7 @@ class MapStage final : public Stage {
     proto::JobError error;
   };
   struct Task {
-    std::vector<RunName> missing_names;  // Increasing: the known runs that it must store.
+    std::vector<RunName> missing_names;  // As in RunRecovery::Demand.
     std::set<uint32_t> unreadable_host_indexes;
     std::vector<std::string> reference_urls;    // For the last file that was unreadable.
     std::optional<Instant> first_timeout_time;  // Of its scratch, since it was last not needed.
@@ -82,6 +83,12 @@ class MapStage final : public Stage {
 
   TaskSet::Policy create_policy();
   void fill_task(proto::Task& task) const;
+  uint32_t get_split_index(uint32_t task_index) const;
+  const RunCatalog::Entry& get_entry(uint32_t task_index) const {
+    return catalog_.get_entry(get_split_index(task_index));
+  }
+  uint64_t get_task_bytes(uint32_t task_index) const;
+  const std::vector<RunName>& get_missing_names(uint32_t task_index) const;
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;
   uint64_t get_run_bytes(uint32_t index) const;
@@ -101,20 +108,17 @@ class MapStage final : public Stage {
   bool try_await_scratch(uint32_t index, const proto::TaskFailure& failure);
   void check_arena_sizes();
   void clear_shortage();
-  bool has_available_copy(RunName name) const;
-  bool is_rerun_faster_than_waiting(WorkerIndex holder);
-  Need compute_run_need(RunName name, bool is_running);
-  void update_need(uint32_t index);
+  void update_need(uint32_t index, bool may_divide = true);
 
   ExecutionContext& job_;
   RunTable runs_;
   RunCatalog catalog_;
   TaskSet tasks_;
-  std::vector<Task> task_states_;
+  RunRecovery recovery_;
+  std::vector<Task> task_states_;  // By split.
   std::shared_ptr<const proto::CoordinatorMessage> context_message_;
   std::map<uint64_t, uint32_t> indexes_by_task_hash_;
   InputFailures input_failures_;
-  bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;
   ReadTimeoutMonitor read_timeouts_{job_.context, job_.cluster.workers};
@@ -131,8 +135,6 @@ class MapStage final : public Stage {
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<WorkerIndex, Instant> incomplete_inventories_;  // With the time of their arrival.
   std::string inventory_error_;                            // Of the last of those.
-  std::map<RunName, uint32_t> loss_counts_;                // Since a range was last accepted.
-  int last_accepted_count_ = 0;
 };
 
 }  // namespace rangesort::scheduler

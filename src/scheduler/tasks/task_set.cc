@@ -35,6 +35,12 @@ const AttemptTable::AttemptList& TaskSet::get_attempts(uint32_t task_index) cons
   return match == attempts_.end() ? kEmpty : match->second;
 }
 
+uint32_t TaskSet::add_task() {
+  needs_.push_back(Need::kNone);
+  has_used_optional_attempt_.push_back(false);
+  return needs_.size() - 1;
+}
+
 void TaskSet::set_need(uint32_t task_index, Need need) {
   const Need previous = std::exchange(needs_[task_index], need);
   if (previous == need) return;

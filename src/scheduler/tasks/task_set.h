@@ -64,6 +64,8 @@ class TaskSet {
   // Aborts all attempts.
   ~TaskSet();
 
+  // Returns the index of a new last task, which is not needed.
+  uint32_t add_task();
   // A task that is no longer needed has its attempts aborted.
   void set_need(uint32_t task_index, Need need);
   Need get_need(uint32_t task_index) const {
