@@ -188,6 +188,21 @@ def test_copy_of_a_source_that_a_claim_retracts_is_no_alias(cluster, other):
     dataset.check_records([new, second, old])
 
 
+def test_file_is_not_pending_if_its_correction_was_committed_since_the_plan(cluster):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    dataset.deliver_file(f"{FIRST}/a.dat")
+    dataset.run_sync()
+    corrected = dataset.deliver_file(f"{FIRST}/a.dat")
+    gate = cluster.create_gate()
+    sync = dataset.start_sync(faults=gate.make_rule("sync.planned"))
+    sync.wait_for_fault("sync.planned")
+    dataset.run_sync(*REPLACE)
+    gate.open()
+    assert sync.wait_for_exit() == 0
+    dataset.check_records([corrected], "--strict")
+
+
 def test_alias_is_not_recorded_for_a_source_that_was_replaced_since_the_plan(cluster):
     cluster.start(1)
     dataset = Dataset(cluster)

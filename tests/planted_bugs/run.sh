@@ -88,7 +88,7 @@ check_content_rule sort_withdrawn_content corrections test_withdrawn_content_is_
 check_content_rule retract_aliased_source corrections test_old_content_stays_under_its_copy
 check_content_rule trust_earlier_version corrections test_reverted_file_is_sorted_again
 check_content_rule alias_retracted_source sync_faults test_copy_of_a_source_that_a_claim_retracts
-check_content_rule record_stale_plan sync_faults test_alias_is_not_recorded_for_a_source
+check_content_rule record_stale_plan sync_faults test_file_is_not_pending_if_its_correction
 check_planted_bug drop_record 'FAILED .* check_output_is_sorted_input' \
   /usr/bin/python3 -m chaos.run --storage posix --count 2 --duration 3
 
