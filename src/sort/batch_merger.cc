@@ -17,10 +17,10 @@ using Slice = std::span<const std::byte>;
 
 // For each batch of the remaining records. A batch's size then has a standard error of 11%.
 constexpr size_t kSamplesPerBatch = 64;
-// With vector loops, memory latency dominates, so a batch should stay in the L2 cache from the
-// search for its end to the gather. Each slice costs as much as a few records.
+// A small batch stays in the cache from the reading of its keys to the gather, and its keys differ
+// in so few bits that one level sorts it. But the search in a slice costs as much as ten records.
 constexpr size_t kCachedBatchBytes = 512 * kKiB;
-constexpr size_t kMinRecordsPerSlice = 24;
+constexpr size_t kMinRecordsPerSlice = 64;
 constexpr size_t kSamplesPerCachedBatch = 16;
 // This many binary searches advance together, so that their cache misses overlap.
 constexpr size_t kConcurrentSearchCount = 32;
@@ -41,7 +41,7 @@ class BatchMerger final : public RecordSource {
         workspace_(workspace),
         remaining_slices_(slices.begin(), slices.end()) {
     std::erase_if(remaining_slices_, [](Slice slice) { return slice.empty(); });
-    if (vector_key_) plan_cached_batches();
+    plan_cached_batches();
     batch_capacity_ = std::min<size_t>(workspace_.size() / kSortBytesPerRecord, UINT32_MAX);
     RS_CHECK(batch_capacity_ >= 1);
     start_batch();
@@ -59,15 +59,12 @@ class BatchMerger final : public RecordSource {
   // Returns false if no record remains.
   bool start_batch() {
     std::vector<Slice> batch = remaining_slices_;
-    if (!cuts_.empty()) truncate_at_next_cut(batch);
-    while (count_records(batch) > batch_capacity_) {
-      const Position cut = choose_cut(batch);
-      for (size_t index = 0; index < batch.size(); index += kConcurrentSearchCount) {
-        truncate_slices(
-            std::span(batch).subspan(index, std::min(kConcurrentSearchCount, batch.size() - index)),
-            index, cut);
-      }
+    if (!cuts_.empty()) {
+      truncate_at_cut(batch, cuts_.front());
+      // A batch that exceeds the workspace ends earlier, and the next one takes its cut.
+      if (count_records(batch) <= batch_capacity_) cuts_ = cuts_.subspan(1);
     }
+    while (count_records(batch) > batch_capacity_) truncate_at_cut(batch, choose_cut(batch));
     for (size_t index = 0; index < batch.size(); ++index) {
       remaining_slices_[index] = remaining_slices_[index].subspan(batch[index].size());
     }
@@ -96,18 +93,12 @@ class BatchMerger final : public RecordSource {
     workspace_ = workspace_.subspan(cuts_.size_bytes());
   }
 
-  // A linear search costs no more than a binary one, because the sorter needs the records cached.
-  // The cut stays the next one if the batch exceeds the workspace.
-  void truncate_at_next_cut(std::span<Slice> slices) {
-    const Position cut = cuts_.front();
-    for (size_t index = 0; index < slices.size(); ++index) {
-      const std::byte* const next_records = slices[std::min(index + 1, slices.size() - 1)].data();
-      Slice slice = slices[index];
-      if (index == cut.slice_index) slice = {slice.data(), cut.record};
-      slices[index] = slice.first(vector_key_->find_limit_offset(
-          slice, cut.record, index <= cut.slice_index, next_records));
+  void truncate_at_cut(std::span<Slice> slices, Position cut) const {
+    for (size_t index = 0; index < slices.size(); index += kConcurrentSearchCount) {
+      truncate_slices(
+          slices.subspan(index, std::min(kConcurrentSearchCount, slices.size() - index)), index,
+          cut);
     }
-    if (count_records(slices) <= batch_capacity_) cuts_ = cuts_.subspan(1);
   }
 
   size_t count_records(std::span<const Slice> slices) const {

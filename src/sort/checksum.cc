@@ -8,7 +8,7 @@
 #include <array>
 #include <numeric>
 
-#include "base/avx512.h"
+#include "base/avx2.h"
 #include "sort/prefetch.h"
 #include "sort/vector_hash.h"
 
@@ -19,9 +19,10 @@ namespace rangesort::sort {
                                    std::span<uint64_t> hashes) {
   RS_CHECK(hashes.size() * record_size <= records.size());
   size_t index = 0;
-  if (has_avx512() && has_vector_hash(record_size)) {
+  if (has_avx2() && has_vector_hash(record_size)) {
     index = hashes.size() / kVectorHashCount * kVectorHashCount;
-    hash_records_with_avx512(records.data(), record_size, index, hashes.data());
+    (has_avx512() ? hash_records_with_avx512 : hash_records_with_avx2)(records.data(), record_size,
+                                                                       index, hashes.data());
   }
   for (; index < hashes.size(); ++index) {
     prefetch_ahead(records, index * record_size, record_size);
@@ -32,7 +33,7 @@ namespace rangesort::sort {
 [[gnu::flatten]] uint64_t compute_record_checksum(std::span<const std::byte> records,
                                                   uint32_t record_size) {
   uint64_t sum = 0;
-  if (has_avx512() && has_vector_hash(record_size)) {
+  if (has_avx2() && has_vector_hash(record_size)) {
     std::array<uint64_t, kHashBatchCount> buffer;
     while (const size_t count = std::min(buffer.size(), records.size() / record_size)) {
       hash_records(records, record_size, std::span(buffer).first(count));
@@ -53,26 +54,21 @@ OrderChecker::OrderChecker(const RecordLayout& layout)
       contiguous_key_(ContiguousKey::create(layout)),
       key_words_(make_key_words(layout, sizeof(uint64_t))) {}
 
-// Without vectors, one pass over cached records takes a fifth less time than two.
-[[gnu::flatten]] OrderedChecksum OrderChecker::compute_checksum(
-    std::span<const std::byte> records) const {
-  const uint32_t record_size = record_size_;
-  if (vector_key_) {
-    records = records.first(vector_key_->find_inversion_offset(records));
-    return {compute_record_checksum(records, record_size), records.size()};
-  }
-  uint64_t sum = 0;
-  size_t offset = 0;
-  for (; offset < records.size(); offset += record_size) {
+OrderedChecksum OrderChecker::compute_checksum(std::span<const std::byte> records) const {
+  records = records.first(find_inversion_offset(records));
+  return {compute_record_checksum(records, record_size_), records.size()};
+}
+
+size_t OrderChecker::find_inversion_offset(std::span<const std::byte> records) const {
+  if (vector_key_) return vector_key_->find_inversion_offset(records);
+  for (size_t offset = record_size_; offset < records.size(); offset += record_size_) {
     const std::byte* const record = &records[offset];
-    if (offset > 0 &&
-        (contiguous_key_ ? contiguous_key_->has_smaller_key(record, record - record_size)
-                         : has_smaller_key(key_words_, record, record - record_size))) {
-      break;
+    if (contiguous_key_ ? contiguous_key_->has_smaller_key(record, record - record_size_)
+                        : has_smaller_key(key_words_, record, record - record_size_)) {
+      return offset;
     }
-    sum += XXH3_64bits(record, record_size);
   }
-  return {sum, offset};
+  return records.size();
 }
 
 CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size) {

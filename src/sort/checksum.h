@@ -41,6 +41,8 @@ class OrderChecker {
   OrderedChecksum compute_checksum(std::span<const std::byte> records) const;
 
  private:
+  size_t find_inversion_offset(std::span<const std::byte> records) const;
+
   uint32_t record_size_;
   std::optional<VectorKey> vector_key_;
   std::optional<ContiguousKey> contiguous_key_;

@@ -5,7 +5,9 @@
 
 #include <string_view>
 
+#include "base/avx2.h"
 #include "sort/test_records.h"
+#include "sort/vector_hash.h"
 
 namespace rangesort::sort {
 namespace {
@@ -33,6 +35,10 @@ TEST(ChecksumTest, HashesMatchTheLibraryAtEverySize) {
       expected_sum += expected_hash;
     }
     EXPECT_EQ(compute_record_checksum(records, record_size), expected_sum);
+    if (!has_avx2() || !has_vector_hash(record_size)) continue;
+    std::vector<uint64_t> avx2_hashes(kHashBatchCount);
+    hash_records_with_avx2(records.data(), record_size, avx2_hashes.size(), avx2_hashes.data());
+    EXPECT_TRUE(std::ranges::equal(avx2_hashes, std::span(hashes).first(kHashBatchCount)));
   }
 }
 

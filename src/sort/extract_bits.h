@@ -1,11 +1,21 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 namespace rangesort::sort {
 
 // A loop passes the result to the functions below, so that the test moves out of it.
 inline bool has_bmi2() { return __builtin_cpu_supports("bmi2"); }
+
+// As std::popcount, which is a library call unless the build requires POPCNT. BMI2 implies that.
+inline int count_bits(uint64_t value) {
+  if (!has_bmi2()) [[unlikely]] {
+    return std::popcount(value);
+  }
+  asm volatile("popcnt %0, %0" : "+r"(value) : : "cc");
+  return static_cast<int>(value);
+}
 
 // Returns the bits of `value` that `mask` selects, packed into the low bits in their order.
 [[gnu::noinline, gnu::const]] inline uint64_t extract_bits_portably(uint64_t value, uint64_t mask) {

@@ -6,11 +6,11 @@ PrefixBits select_prefix_bits(const WordMasks& varying_bits, size_t word_count, 
   PrefixBits prefix;
   for (int shift = 64; prefix.word_count < word_count && !prefix.is_full; ++prefix.word_count) {
     uint64_t mask = varying_bits[prefix.word_count];
-    const int bit_count = std::popcount(mask);
+    const int bit_count = count_bits(mask);
     shift -= std::min(bit_count, capacity_bits);
     capacity_bits -= bit_count;
     prefix.is_full = capacity_bits <= 0;
-    for (; capacity_bits < 0; ++capacity_bits) mask &= mask - 1;
+    if (capacity_bits < 0) mask = deposit_bits(UINT64_MAX << -capacity_bits, mask);
     prefix.masks[prefix.word_count] = mask;
     prefix.shifts[prefix.word_count] = shift % 64;
   }

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/avx2.h"
 #include "base/memory_layout.h"
 #include "sort/batch_merger.h"
 #include "sort/key_words.h"
@@ -18,9 +19,18 @@ constexpr uint32_t kColumnBytes = 7;
 constexpr size_t kPrefetchBytes = 256;
 // Beyond these limits, sorting batches is faster. Measurements: journal/merge.md and
 // journal/vector-sort.md.
-constexpr size_t kMaxTreeInputCountWithVectors = 8;
+constexpr size_t kMaxTreeInputCountWithVectors = 16;
 constexpr size_t kMaxTreeInputCount = 400;
 constexpr size_t kMinBatchBytesPerInput = 16 * kSortBytesPerRecord;
+
+// A tree reads few of a key's words, so it stays ahead where a word takes several loads.
+size_t get_max_tree_input_count(const RecordLayout& layout) {
+  const bool has_fast_sort =
+      VectorKey::create(layout) ||
+      (has_avx2() &&
+       std::ranges::all_of(make_key_words(layout, sizeof(uint64_t)), &KeyWord::is_single_load));
+  return has_fast_sort ? kMaxTreeInputCountWithVectors : kMaxTreeInputCount;
+}
 
 // See LoserTree.
 class RecordKeyCoder {
@@ -120,8 +130,7 @@ std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
     RS_CHECK(slice.size() % layout.get_record_size() == 0);
   }
   std::vector<MergeInput> inputs = make_merge_inputs(slices);
-  if (inputs.size() >
-          (VectorKey::create(layout) ? kMaxTreeInputCountWithVectors : kMaxTreeInputCount) &&
+  if (inputs.size() > get_max_tree_input_count(layout) &&
       workspace.size() >= inputs.size() * kMinBatchBytesPerInput) {
     return make_batch_merger(layout, slices, workspace);
   }

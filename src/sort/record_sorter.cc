@@ -8,16 +8,15 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <utility>
 #include <vector>
 
-#include "base/avx512.h"
+#include "base/avx2.h"
 #include "base/memory_layout.h"
 #include "sort/key_prefix.h"
 #include "sort/key_words.h"
 #include "sort/radix_sort.h"
-#include "sort/record_locator.h"
+#include "sort/record_gather.h"
 #include "sort/vector_sort.h"
 
 namespace rangesort::sort {
@@ -92,8 +91,10 @@ class PrefixSorter final : public RecordSorter {
     if (groups_.empty() && count > 0) sort_first_level();
     while (position_ < end) {
       const Group group = groups_.back();
-      gather_records(group, std::min(end, group.end),
-                     &output[(count - (end - position_)) * record_size_]);
+      const size_t tie_end = group.next_word_index < words_.size() ? group.end - 1 : 0;
+      position_ =
+          gather_records({entries_, record_count_}, position_, std::min(end, group.end), tie_end,
+                         locator_, &output[(count - (end - position_)) * record_size_]);
       if (position_ == group.end) {
         groups_.pop_back();
       } else if (position_ < end) {
@@ -170,31 +171,11 @@ class PrefixSorter final : public RecordSorter {
 
   void sort_by_prefixes(std::span<uint64_t> entries) {
     if (has_avx512()) return sort_entries_with_avx512(entries, temporary_);
+    if (has_avx2()) return sort_entries_with_avx2(entries, temporary_);
     sort_entries(entries, temporary_, index_bit_count_);
   }
 
   const std::byte* get_record(uint64_t entry) const { return locator_.get_record(entry); }
-
-  // Copies records and advances position_ to `end`, or to the first tie in `group`.
-  void gather_records(const Group& group, size_t end, std::byte* output) {
-    const size_t tie_end = group.next_word_index < words_.size() ? group.end - 1 : 0;
-    if (vector_key_) {
-      position_ = gather_records_with_avx512({entries_, record_count_}, position_, end, tie_end,
-                                             locator_, output);
-      return;
-    }
-    const RecordLocator locator = locator_;
-    const uint64_t* const entries = entries_;
-    const size_t last_position = record_count_ - 1;
-    size_t position = position_;
-    for (; position < end; ++position, output += locator.record_size) {
-      const uint64_t entry = entries[position];
-      if (position < tie_end && (entry ^ entries[position + 1]) <= locator.index_mask) break;
-      locator.prefetch_entry(entries[std::min(position + kPrefetchDistance, last_position)]);
-      std::memcpy(output, locator.get_record(entry), locator.record_size);
-    }
-    position_ = position;
-  }
 
   // Sorts the entries that tie with the one at position_, and makes them the current group.
   void sort_tied_entries(const Group& parent) {
@@ -261,7 +242,7 @@ class PrefixSorter final : public RecordSorter {
         differences |= word.load_value(record) ^ last_value;
       }
       varying_bits[word_index] = differences;
-      free_bits -= std::popcount(differences);
+      free_bits -= count_bits(differences);
     }
     return varying_bits;
   }

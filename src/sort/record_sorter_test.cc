@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/avx512.h"
+#include "base/avx2.h"
 #include "base/memory_layout.h"
 #include "sort/extract_bits.h"
 #include "sort/radix_sort.h"
@@ -81,7 +81,7 @@ TEST(RecordSorterTest, FindsOneDifferingBitInALargeGroup) {
   }
 }
 
-TEST(EntrySortTest, BothImplementationsSortEveryCount) {
+TEST(EntrySortTest, AllImplementationsSortEveryCount) {
   constexpr int kIndexBitCount = 16;
   Random random(1);
   for (size_t count = 0; count < 50'000; count += count < 300 ? 1 : random() % count) {
@@ -96,9 +96,14 @@ TEST(EntrySortTest, BothImplementationsSortEveryCount) {
       std::vector<uint64_t> sorted = entries;
       sort::sort_entries(sorted, temporary.data(), kIndexBitCount);
       ASSERT_TRUE(sorted == expected) << "count=" << count;
-      if (!has_avx512()) continue;
-      sort::sort_entries_with_avx512(entries, temporary.data());
-      ASSERT_TRUE(entries == expected) << "count=" << count;
+      for (const auto& [is_supported, sort_entries] :
+           {std::pair(has_avx2(), &sort::sort_entries_with_avx2),
+            {has_avx512(), &sort::sort_entries_with_avx512}}) {
+        if (!is_supported) continue;
+        sorted = entries;
+        sort_entries(sorted, temporary.data());
+        ASSERT_TRUE(sorted == expected) << "count=" << count;
+      }
     }
   }
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "base/avx512.h"
 #include "sort/vector_sort.h"
@@ -36,20 +35,6 @@ RS_AVX512_INLINE __m512i add_differences(__m512i differences, __m512i bytes, __m
 
 RS_AVX512_INLINE bool is_below(__m512i key, __m512i other_key) {
   return _mm512_cmplt_epu8_mask(key, other_key) > _mm512_cmpgt_epu8_mask(key, other_key);
-}
-
-RS_AVX512_INLINE void copy_record(const std::byte* record, size_t record_size, std::byte* output) {
-  if (record_size > 2 * kVectorBytes) {
-    std::memcpy(output, record, record_size);
-  } else if (const size_t offset = record_size - kVectorBytes; record_size >= kVectorBytes) {
-    store_vector(output, load_vector(record));
-    store_vector(output + offset, load_vector(record + offset));
-  } else if (const uint64_t mask = make_mask(record_size); record_size > sizeof(__m128i)) {
-    _mm512_mask_storeu_epi8(output, mask, _mm512_maskz_loadu_epi8(mask, record));
-  } else {
-    // A masked access is slower if the whole vector crosses a cache line.
-    _mm_mask_storeu_epi8(output, mask, _mm_maskz_loadu_epi8(mask, record));
-  }
 }
 
 }  // namespace
@@ -194,21 +179,6 @@ RS_AVX512 bool VectorKey::sort_group(std::span<uint64_t> entries, uint64_t* temp
          capacity_bits;
 }
 
-RS_AVX512 size_t VectorKey::find_limit_offset(std::span<const std::byte> records,
-                                              const std::byte* limit_record, bool includes_equal,
-                                              const std::byte* next_records) const {
-  const Registers key(*this);
-  const size_t record_size = record_size_;
-  const __m512i limit = key.load_key(limit_record);
-  size_t offset = 0;
-  for (; offset < records.size(); offset += record_size) {
-    const __m512i current = key.load_key(&records[offset]);
-    if (includes_equal ? is_below(limit, current) : !is_below(current, limit)) break;
-    prefetch_record(next_records + offset, record_size);
-  }
-  return offset;
-}
-
 RS_AVX512 size_t VectorKey::find_inversion_offset(std::span<const std::byte> records) const {
   const Registers key(*this);
   __m512i previous = _mm512_setzero_si512();
@@ -219,19 +189,6 @@ RS_AVX512 size_t VectorKey::find_inversion_offset(std::span<const std::byte> rec
     previous = current;
   }
   return offset;
-}
-
-RS_AVX512 size_t gather_records_with_avx512(std::span<const uint64_t> entries, size_t position,
-                                            size_t end, size_t tie_end, RecordLocator locator,
-                                            std::byte* output) {
-  const size_t last_position = entries.size() - 1;
-  for (; position < end; ++position, output += locator.record_size) {
-    const uint64_t entry = entries[position];
-    if (position < tie_end && (entry ^ entries[position + 1]) <= locator.index_mask) break;
-    locator.prefetch_entry(entries[std::min(position + kPrefetchDistance, last_position)]);
-    copy_record(locator.get_record(entry), locator.record_size, output);
-  }
-  return position;
 }
 
 }  // namespace rangesort::sort

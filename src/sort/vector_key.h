@@ -1,5 +1,5 @@
-// The sorter's and the merger's loops over records, for keys that one AVX-512 load covers. A byte
-// permutation then gives the normalized key, or any 64 of its bits, whatever its fields are.
+// The sorter's loops over records, and the order check, for keys that one AVX-512 load covers. A
+// byte permutation then gives the normalized key, or any 64 of its bits, whatever its fields are.
 // Measurements: journal/vector-sort.md.
 #pragma once
 
@@ -41,11 +41,6 @@ class VectorKey {
   // Returns whether all such bits fit, so that equal prefixes are equal keys.
   bool sort_group(std::span<uint64_t> entries, uint64_t* temporary, RecordLocator locator) const;
 
-  // Returns the size of the first `records` whose keys are below that of `limit_record`, or equal
-  // to it if `includes_equal`. Prefetches as many from `next_records`.
-  size_t find_limit_offset(std::span<const std::byte> records, const std::byte* limit_record,
-                           bool includes_equal, const std::byte* next_records) const;
-
   // Returns the offset of the first record whose key is below its predecessor's, or else the size.
   size_t find_inversion_offset(std::span<const std::byte> records) const;
 
@@ -63,11 +58,5 @@ class VectorKey {
   Lanes source_lanes_{};
   Lanes xor_masks_{};
 };
-
-// Copies the records of `entries` from `position` to `output`, and stops at `end`, or at an entry
-// below `tie_end` that has the prefix of the next one. Returns that position. Requires:
-// has_avx512().
-size_t gather_records_with_avx512(std::span<const uint64_t> entries, size_t position, size_t end,
-                                  size_t tie_end, RecordLocator locator, std::byte* output);
 
 }  // namespace rangesort::sort
