@@ -15,7 +15,7 @@ set(RANGESORT_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,u
 include(cmake/targets.cmake)
 
 # Each directory is one target and depends only on those listed before it.
-set(source_directories base proto net rpc storage sort text provenance compression output input
+set(source_directories base proto net rpc storage sort columnar text provenance compression output input
   dataset tools run fetch partition scheduler worker state_log monitoring coordinator client console
   launcher sync cli)
 foreach(directory ${source_directories})

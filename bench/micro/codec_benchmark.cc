@@ -10,7 +10,7 @@
 
 #include "measurement.h"
 #include "run/block_codec.h"
-#include "run/column_codec.h"
+#include "run/block_encoder.h"
 
 namespace rangesort {
 namespace {
@@ -25,15 +25,21 @@ struct Codec {
   std::function<void(Input, Output)> decode;    // The output has the decoded size.
 };
 
-Codec make_column_codec(uint32_t record_size) {
+Codec make_column_codec(const Chunk& chunk, double stored_byte_cost) {
   const auto workspace = std::make_shared<Bytes>(run::kCodecWorkspaceBytes);
-  return {"columns",
+  const size_t record_size = chunk.record_size;
+  const columnar::Plan plan = columnar::learn_plan(
+      {chunk.sorted_records.data(), record_size, run::kMaxBlockRecordBytes / record_size},
+      stored_byte_cost);
+  return {fmt::format("columns at {}", stored_byte_cost),
           [=](Input input, Output output) {
-            return run::compress_columns(input, record_size, output, *workspace);
+            return columnar::encode_records({input.data(), record_size, input.size() / record_size},
+                                            plan.fields, output, *workspace);
           },
           [=](Input input, Output output) {
-            run::decompress_columns(input, record_size, output.size() / record_size, 0, output,
-                                    *workspace);
+            const size_t record_count = output.size() / record_size;
+            columnar::decode_records({input, record_size, record_count}, 0,
+                                     {output.data(), record_size, record_count}, *workspace);
           }};
 }
 
@@ -138,16 +144,16 @@ void print_measurements(const Chunk& chunk, const Codec& codec, size_t block_byt
 
 void print_table(const tools::Distribution& distribution) {
   const Chunk chunk(distribution);
-  const Codec columns = make_column_codec(chunk.record_size);
   const Codec lz4 = {"lz4", call_lz4<LZ4_compress_default>, call_lz4<LZ4_decompress_safe>};
   const Codec zstd = make_zstd_codec();
   const Codec transpose = make_transpose_filter(chunk.record_size);
   const Codec delta = make_delta_filter(chunk.record_size);
   fmt::print("{}: ratio, encode and decode ns/record for blocks of 4, 20 and 60 KB\n",
              distribution.name);
-  for (const Codec& codec :
-       {columns, lz4, zstd, compose_codecs(transpose, lz4), compose_codecs(transpose, zstd),
-        compose_codecs(delta, lz4), compose_codecs(delta, zstd)}) {
+  for (const Codec& codec : {make_column_codec(chunk, run::kInMemoryStoredByteCost),
+                             make_column_codec(chunk, run::kDefaultStoredByteCost), lz4, zstd,
+                             compose_codecs(transpose, lz4), compose_codecs(transpose, zstd),
+                             compose_codecs(delta, lz4), compose_codecs(delta, zstd)}) {
     fmt::print("{:<15}", codec.name);
     for (const size_t block_bytes : {4'000, 20'000, 60'000}) {
       print_measurements(chunk, codec, block_bytes);

@@ -1,1 +1,1 @@
-add_source_directory(run sort)
+add_source_directory(run columnar)

@@ -6,7 +6,6 @@
 
 #include "base/aligned_buffer.h"
 #include "base/memory_copy.h"
-#include "run/column_codec.h"
 #include "sort/byte_hash.h"
 
 namespace rangesort::run {
@@ -44,9 +43,14 @@ size_t get_max_payload_bytes(size_t record_bytes) { return record_bytes * 7 / 8;
 
 // Returns the size of the payload, or 0 if it exceeds `output`.
 size_t compress_records(std::span<const std::byte> records, uint32_t record_size, BlockCodec codec,
-                        std::span<std::byte> output, std::span<std::byte> workspace) {
+                        const columnar::TablePlan& plan, std::span<std::byte> output,
+                        std::span<std::byte> workspace) {
   if (codec == BlockCodec::kNone) return 0;
-  if (codec == BlockCodec::kFast) return compress_columns(records, record_size, output, workspace);
+  if (codec == BlockCodec::kFast) {
+    if (record_size < columnar::kMinRecordSize) return 0;
+    return columnar::encode_records({records.data(), record_size, records.size() / record_size},
+                                    plan, output, workspace.first(kCodecWorkspaceBytes));
+  }
   return LZ4_compress_default(reinterpret_cast<const char*>(records.data()),
                               reinterpret_cast<char*>(output.data()), records.size(),
                               output.size());
@@ -73,7 +77,8 @@ Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_
   const bool is_size_valid =
       codec == BlockCodec::kNone ? payload_bytes == record_bytes : payload_bytes < record_bytes;
   if (codec > BlockCodec::kStrong || record_bytes == 0 || record_bytes > kMaxBlockRecordBytes ||
-      !is_size_valid || (record_size == 1 ? codec == BlockCodec::kFast : part_index > 0)) {
+      !is_size_valid || (codec == BlockCodec::kFast && record_size < columnar::kMinRecordSize) ||
+      (record_size > 1 && part_index > 0)) {
     return make_error(StatusCode::kDataLoss,
                       "invalid block header: record_count={} record_size={} payload_bytes={} "
                       "codec={} part_index={}",
@@ -86,12 +91,14 @@ Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_
 
 BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_size,
                          const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
-                         std::span<std::byte> workspace, uint16_t part_index) {
+                         std::span<std::byte> workspace, uint16_t part_index,
+                         const columnar::TablePlan& plan) {
   RS_CHECK(!records.empty() && records.size() <= kMaxBlockRecordBytes);
   RS_CHECK(output.size() >= kBlockHeaderBytes + records.size());
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
-  size_t payload_bytes = compress_records(
-      records, record_size, codec, payload.first(get_max_payload_bytes(records.size())), workspace);
+  size_t payload_bytes =
+      compress_records(records, record_size, codec, plan,
+                       payload.first(get_max_payload_bytes(records.size())), workspace);
   if (payload_bytes == 0) {
     codec = BlockCodec::kNone;
     payload_bytes = records.size();
@@ -125,10 +132,16 @@ Status decode_verified_records(std::span<const std::byte> bytes, const BlockHead
   RS_CHECK(first_row * record_size + output.size() <= record_bytes);
   std::span<const std::byte> payload = bytes.first(header.block_bytes).subspan(kBlockHeaderBytes);
   if (header.codec == BlockCodec::kFast) {
-    return decompress_columns(payload, record_size, header.record_count, first_row, output,
-                              workspace, destination)
-               ? Status()
-               : make_decoding_error("invalid column block", header);
+    // Strided stores are slow if they miss the cache.
+    workspace = workspace.first(kCodecWorkspaceBytes);
+    std::byte* const records =
+        destination == Destination::kCache ? output.data() : workspace.last(output.size()).data();
+    if (!columnar::decode_records({payload, record_size, header.record_count}, first_row,
+                                  {records, record_size, output.size() / record_size}, workspace)) {
+      return make_decoding_error("invalid column block", header);
+    }
+    if (records != output.data()) copy_bypassing_cache(output.data(), records, output.size());
+    return {};
   }
   if (header.codec == BlockCodec::kStrong) {
     const std::span<std::byte> records =
@@ -170,25 +183,22 @@ Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t
   reader.record_size_ = record_size;
   reader.payload_ = bytes.first(block_bytes).subspan(kBlockHeaderBytes);
   reader.record_buffer_ = take_prefix(workspace, kMaxBlockRecordBytes);
-  reader.workspace_ = workspace;
-  // One record shows that the columns are valid. If they are not, decoding returns the error.
-  if (codec == BlockCodec::kNone ||
-      (codec == BlockCodec::kFast && decompress_record(reader.payload_, record_count, 0,
-                                                       reader.record_buffer_.first(record_size)))) {
-    return reader;
-  }
-  RS_RETURN_IF_ERROR(decode_verified_records(
-      bytes, reader.header_, record_size, 0,
-      reader.record_buffer_.first(size_t{record_count} * record_size), workspace));
-  reader.payload_ = reader.record_buffer_;
+  reader.workspace_ = workspace.first(kCodecWorkspaceBytes);
+  if (codec == BlockCodec::kNone) return reader;
+  // Columns are validated without decoding any record.
+  const size_t decoded_count = codec == BlockCodec::kFast ? 0 : record_count;
+  RS_RETURN_IF_ERROR(
+      decode_verified_records(bytes, reader.header_, record_size, 0,
+                              reader.record_buffer_.first(decoded_count * record_size), workspace));
+  if (decoded_count > 0) reader.payload_ = reader.record_buffer_;
   return reader;
 }
 
-const std::byte* BlockReader::read_record(uint64_t ordinal) {
+const std::byte* BlockReader::read_record(uint64_t ordinal, size_t prefix_bytes) {
   const uint64_t row = ordinal - address_.first_ordinal;
   RS_CHECK(row < header_.record_count);
   if (header_.codec != BlockCodec::kFast) return &payload_[row * record_size_];
-  decompress_record(payload_, header_.record_count, row, record_buffer_.first(record_size_));
+  columnar::decode_prefix(get_columns(), row, prefix_bytes, record_buffer_.data(), workspace_);
   return record_buffer_.data();
 }
 
@@ -210,12 +220,12 @@ BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordina
   }
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
   if (const size_t payload_bytes =
-          slice_columns(payload_, record_size_, header_.record_count, first_row, row_count,
-                        payload.first(get_max_payload_bytes(record_bytes)), workspace_)) {
+          columnar::slice_records(get_columns(), first_row, row_count,
+                                  payload.first(get_max_payload_bytes(record_bytes)), workspace_)) {
     return write_header(row_count, payload_bytes, BlockCodec::kFast, address, output);
   }
-  decompress_columns(payload_, record_size_, header_.record_count, first_row,
-                     payload.first(record_bytes), workspace_);
+  columnar::decode_records(get_columns(), first_row, {payload.data(), record_size_, row_count},
+                           workspace_);
   return write_header(row_count, record_bytes, BlockCodec::kNone, address, output);
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/sizes.h"
 #include "base/status.h"
+#include "columnar/codec.h"
 
 namespace rangesort::run {
 
@@ -19,12 +20,12 @@ inline constexpr size_t kMaxBlockRecordBytes = 64 * kKiB;  // Before compression
 inline constexpr size_t kMaxBlockBytes = kBlockHeaderBytes + kMaxBlockRecordBytes;
 // Size of the `workspace` arguments below, which must be 8-byte aligned. Their content need not be
 // preserved between calls.
-inline constexpr size_t kCodecWorkspaceBytes = 192 * kKiB;
+inline constexpr size_t kCodecWorkspaceBytes = columnar::get_workspace_bytes(kMaxBlockRecordBytes);
 
 // In order of CPU cost.
 enum class BlockCodec : uint8_t {
   kNone = 0,
-  kFast = 1,    // column_codec.h: for fields at fixed offsets.
+  kFast = 1,    // columnar/codec.h: for records of at least 8 bytes that consist of fields.
   kStrong = 2,  // LZ4: finds repetitions at any offset, as in free text.
 };
 
@@ -53,10 +54,12 @@ struct BlockHeader {
 Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_t record_size);
 
 // Encodes `records` (1 record to kMaxBlockRecordBytes) into `output`, which holds at least
-// kBlockHeaderBytes + records.size(). Uses BlockCodec::kNone if `codec` saves too little.
+// kBlockHeaderBytes + records.size(). Uses BlockCodec::kNone if `codec` saves too little. `plan`
+// is that of BlockCodec::kFast.
 BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_size,
                          const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
-                         std::span<std::byte> workspace, uint16_t part_index = 0);
+                         std::span<std::byte> workspace, uint16_t part_index = 0,
+                         const columnar::TablePlan& plan = {});
 
 // Returns the header of the block at the start of `bytes`, or kDataLoss if the block is truncated,
 // corrupt or not the one at `address`.
@@ -87,8 +90,8 @@ class BlockReader {
 
   const BlockHeader& get_header() const { return header_; }
 
-  // The record is valid until the next call of any method.
-  const std::byte* read_record(uint64_t ordinal);
+  // The first `prefix_bytes` of the record are valid until the next call of any method.
+  const std::byte* read_record(uint64_t ordinal, size_t prefix_bytes = SIZE_MAX);
 
   // Returns all records, which stay valid like the reader. Requires: `record_size` is 1.
   std::span<const std::byte> get_bytes() const;
@@ -98,6 +101,8 @@ class BlockReader {
                           std::span<std::byte> output);
 
  private:
+  columnar::Payload get_columns() const { return {payload_, record_size_, header_.record_count}; }
+
   BlockHeader header_;
   BlockAddress address_;
   uint32_t record_size_ = 0;

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "run/block_encoder.h"
-#include "run/column_codec.h"
 #include "sort/test_records.h"
 
 namespace rangesort::test_records {
@@ -28,6 +27,13 @@ Bytes make_field_records(size_t record_size, size_t record_count, size_t max_fie
   return records;
 }
 
+// Learning from all records would take most of a test's time.
+columnar::TablePlan learn_fields(const Bytes& records, size_t record_size) {
+  const size_t row_count = std::min(records.size(), size_t{4000} + record_size) / record_size;
+  return columnar::learn_plan({records.data(), record_size, row_count}, run::kDefaultStoredByteCost)
+      .fields;
+}
+
 TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
   std::map<run::BlockCodec, int> block_counts;
   for (uint64_t seed = 0; seed < 1500; ++seed) {
@@ -40,13 +46,15 @@ TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
         make_field_records(record_size, count, 50, 1 + (count >> random() % 14),
                            choose_value<uint8_t>(random, {0xff, 0x7f, 0x0f, 0x81}), random);
     const run::BlockAddress address = {random(), random()};
+    const columnar::TablePlan plan = learn_fields(records, record_size);
     for (const run::BlockCodec codec :
          {run::BlockCodec::kNone, run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
       const auto encode_records = [&](std::byte initial_value) {
         Bytes workspace(run::kCodecWorkspaceBytes, initial_value);
         Bytes block(run::kBlockHeaderBytes + records.size(), initial_value);
         block.resize(
-            run::encode_block(records, record_size, address, codec, block, workspace).block_bytes);
+            run::encode_block(records, record_size, address, codec, block, workspace, 0, plan)
+                .block_bytes);
         return block;
       };
       const Bytes block = encode_records(std::byte{0});
@@ -86,7 +94,8 @@ TEST(BlockReaderTest, ReadsAndSlicesBlocksOfEveryCodec) {
     const run::BlockAddress address = {random(), random() % 1000};
     Bytes block(run::kMaxBlockBytes);
     const run::BlockHeader header = run::encode_block(
-        records, record_size, address, static_cast<run::BlockCodec>(seed % 3), block, workspace);
+        records, record_size, address, static_cast<run::BlockCodec>(seed % 3), block, workspace, 0,
+        seed % 3 == 1 ? learn_fields(records, record_size) : columnar::TablePlan());
     block.resize(header.block_bytes);
     run::BlockReader reader =
         run::BlockReader::open(block, record_size, address, workspace).value();
@@ -130,7 +139,9 @@ TEST(BlockReaderTest, DropsDictionariesThatExceedTheValuesOfSlice) {
   Bytes block(run::kMaxBlockBytes);
   Bytes workspace(run::kCodecWorkspaceBytes + run::kMaxBlockRecordBytes);
   // Indexes of 8 bits into 200 values of 32 bits.
-  EXPECT_LT(run::encode_block(values, 8, {}, run::BlockCodec::kFast, block, workspace).block_bytes,
+  EXPECT_LT(run::encode_block(values, 8, {}, run::BlockCodec::kFast, block, workspace, 0,
+                              learn_fields(values, 8))
+                .block_bytes,
             10'000);
   run::BlockReader reader = run::BlockReader::open(block, 8, {}, workspace).value();
   Bytes slice(run::kMaxBlockBytes);
@@ -150,20 +161,6 @@ TEST(BlockCodecTest, RefusesOtherAddressAndSmallOutput) {
   EXPECT_TRUE(run::decode_block(block, 100, {1, 3}, records, workspace).ok());
   records.pop_back();
   EXPECT_TRUE(absl::IsDataLoss(run::decode_block(block, 100, {1, 3}, records, workspace).status()));
-}
-
-TEST(ColumnCodecTest, RefusesPayloadOfAnyOtherSize) {
-  Random random(1);
-  Bytes records = make_field_records(20, 100, 10, 5, 0xff, random);
-  Bytes payload(records.size());
-  Bytes workspace(run::kCodecWorkspaceBytes);
-  const size_t payload_bytes = run::compress_columns(records, 20, payload, workspace);
-  for (size_t size = 0; size <= payload.size(); ++size) {
-    EXPECT_EQ(
-        run::decompress_columns(std::span(payload).first(size), 20, 100, 0, records, workspace),
-        size == payload_bytes)
-        << "size=" << size;
-  }
 }
 
 TEST(BlockEncoderTest, FollowsChangesOfContentUpToMaxCodec) {

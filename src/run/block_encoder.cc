@@ -1,7 +1,6 @@
 #include "run/block_encoder.h"
 
 #include <algorithm>
-#include <array>
 
 namespace rangesort::run {
 namespace {
@@ -9,35 +8,65 @@ namespace {
 // At most one in 64 full blocks is then encoded with every codec.
 constexpr uint64_t kMaxProbeIntervalBytes = 4 * kMiB;
 
-// Nanoseconds to encode and decode one byte of records, indexed by BlockCodec.
-constexpr std::array kCodecCosts = {0.0, 0.4, 1.4};
+// Nanoseconds to encode and decode one byte of records with LZ4.
+constexpr double kStrongCodecCost = 1.4;
+
+// Learning from a byte takes as long as encoding 50. These keep that below a tenth of the time.
+constexpr uint64_t kBytesPerSampleByte = 512;
+constexpr uint64_t kMinSampleBytes = 8 * kKiB;
+// A plan is outdated if the stored fraction has grown by this factor. A smaller fraction, as with a
+// hot key, would give a plan that suits few blocks.
+constexpr double kMaxFractionGrowth = 1.5;
+constexpr double kMaxUsefulFraction = 0.75;
 
 }  // namespace
+
+double BlockEncoder::probe_plan(std::span<const std::byte> records, std::span<std::byte> output) {
+  const auto measure_fraction = [&] {
+    const BlockHeader header = encode_block(records, record_size_, {}, BlockCodec::kFast, output,
+                                            workspace_, /*part_index=*/0, plan_.fields);
+    return static_cast<double>(header.block_bytes) / static_cast<double>(records.size());
+  };
+  const double fraction = plan_sample_bytes_ == 0 ? 1 : measure_fraction();
+  // Such a fraction does not show a change of the records, but a small sample does.
+  const bool is_useless = fraction > kMaxUsefulFraction;
+  const size_t sample_bytes =
+      std::min(records.size(), std::max({is_useless ? 0 : total_bytes_ / kBytesPerSampleByte,
+                                         kMinSampleBytes, uint64_t{record_size_}}));
+  const bool is_outdated = is_useless ? record_bytes_ > kMaxProbeIntervalBytes
+                                      : fraction > kMaxFractionGrowth * plan_stored_fraction_;
+  if (!is_outdated && sample_bytes < 2 * plan_sample_bytes_) return fraction;
+  plan_ = columnar::learn_plan({records.data(), record_size_, sample_bytes / record_size_},
+                               stored_byte_cost_);
+  plan_sample_bytes_ = sample_bytes;
+  plan_stored_fraction_ = measure_fraction();
+  return plan_stored_fraction_;
+}
 
 BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
                                          const BlockAddress& address, std::span<std::byte> output,
                                          uint16_t part_index) {
   const auto encode_with = [&](BlockCodec codec) {
-    return encode_block(records, record_size_, address, codec, output, workspace_, part_index);
+    return encode_block(records, record_size_, address, codec, output, workspace_, part_index,
+                        plan_.fields);
   };
   // Probing at byte offsets weights blocks by size, so small blocks seldom decide for large ones.
   record_bytes_ += records.size();
   if (record_bytes_ < next_probe_offset_) return encode_with(codec_);
   next_probe_offset_ = record_bytes_ + std::min(record_bytes_, kMaxProbeIntervalBytes);
 
-  const auto estimate_cost = [&](BlockCodec codec, size_t block_bytes) {
-    return kCodecCosts[static_cast<size_t>(codec)] * records.size() +
-           stored_byte_cost_ * block_bytes;
-  };
+  // Costs are for one byte of records.
   codec_ = BlockCodec::kNone;
-  double lowest_cost = estimate_cost(codec_, records.size());
-  for (const BlockCodec codec : {BlockCodec::kFast, BlockCodec::kStrong}) {
-    if (codec > max_codec_ || estimate_cost(codec, 0) >= lowest_cost) break;
-    const double cost = estimate_cost(codec, encode_with(codec).block_bytes);
-    if (cost < lowest_cost) {
-      lowest_cost = cost;
-      codec_ = codec;
-    }
+  double lowest_cost = stored_byte_cost_;
+  if (max_codec_ >= BlockCodec::kFast && record_size_ >= columnar::kMinRecordSize) {
+    const double stored_cost = stored_byte_cost_ * probe_plan(records, output);
+    if (plan_.cpu_cost + stored_cost < lowest_cost) codec_ = BlockCodec::kFast;
+    lowest_cost = std::min(lowest_cost, plan_.cpu_cost + stored_cost);
+  }
+  if (max_codec_ >= BlockCodec::kStrong && kStrongCodecCost < lowest_cost) {
+    const double stored_cost = stored_byte_cost_ * encode_with(BlockCodec::kStrong).block_bytes /
+                               static_cast<double>(records.size());
+    if (kStrongCodecCost + stored_cost < lowest_cost) codec_ = BlockCodec::kStrong;
   }
   return encode_with(codec_);
 }

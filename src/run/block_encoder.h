@@ -8,8 +8,8 @@
 
 namespace rangesort::run {
 
-// Nanoseconds to write, read and transfer one byte of a block. See journal/block-compression.md.
-inline constexpr double kDefaultStoredByteCost = 4.0;
+// Nanoseconds to write, read and transfer one byte of a block. See journal/field-codec.md.
+inline constexpr double kDefaultStoredByteCost = 8.0;
 inline constexpr double kInMemoryStoredByteCost = 1.0;  // It reaches neither disk nor network.
 
 // Encodes the blocks of one run with the codec that suits its records, as measured on occasional
@@ -17,22 +17,32 @@ inline constexpr double kInMemoryStoredByteCost = 1.0;  // It reaches neither di
 class BlockEncoder {
  public:
   // Uses no codec above `max_codec`. `workspace` is as in block_codec.h and outlives the encoder.
+  // `total_bytes` of records are expected, which limits the time that is spent to learn from them.
   BlockEncoder(uint32_t record_size, BlockCodec max_codec, std::span<std::byte> workspace,
-               double stored_byte_cost = kDefaultStoredByteCost)
+               double stored_byte_cost = kDefaultStoredByteCost, uint64_t total_bytes = UINT64_MAX)
       : record_size_(record_size),
         max_codec_(max_codec),
         workspace_(workspace),
-        stored_byte_cost_(stored_byte_cost) {}
+        stored_byte_cost_(stored_byte_cost),
+        total_bytes_(total_bytes) {}
 
   // As encode_block.
   BlockHeader encode_records(std::span<const std::byte> records, const BlockAddress& address,
                              std::span<std::byte> output, uint16_t part_index = 0);
 
  private:
+  // Returns the stored fraction with BlockCodec::kFast, after replacing an outdated plan.
+  double probe_plan(std::span<const std::byte> records, std::span<std::byte> output);
+
   uint32_t record_size_;
   BlockCodec max_codec_;
   std::span<std::byte> workspace_;
   double stored_byte_cost_;
+  uint64_t total_bytes_;
+  columnar::Plan plan_;
+  // Of the block from which the plan was learned.
+  size_t plan_sample_bytes_ = 0;
+  double plan_stored_fraction_ = 0;
   BlockCodec codec_ = BlockCodec::kNone;
   uint64_t record_bytes_ = 0;
   uint64_t next_probe_offset_ = 0;

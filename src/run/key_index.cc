@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/aligned_buffer.h"
-#include "run/block_codec.h"
+#include "run/block_encoder.h"
 
 namespace rangesort::run {
 namespace {
@@ -214,6 +214,7 @@ std::string KeyIndexWriter::encode_pages(std::span<std::byte> workspace) const {
   std::vector<PageOffset> offsets{static_cast<PageOffset>(bytes.size())};
   std::array<std::byte, kBlockHeaderBytes + kMaxPageBytes> block;
   size_t entry_offset = 0;
+  columnar::Plan plan;
   for (uint64_t first = 0; first < key_count_; first += keys_per_page) {
     const uint64_t key_count = std::min(keys_per_page, key_count_ - first);
     const BlockAddress address = make_page_address(shape_.ordinals, first);
@@ -223,8 +224,11 @@ std::string KeyIndexWriter::encode_pages(std::span<std::byte> workspace) const {
       header = encode_block(std::as_bytes(std::span(page)), /*record_size=*/1, address,
                             BlockCodec::kStrong, block, workspace);
     } else {
-      header = encode_block(buffer_.subspan(first * key_size, key_count * key_size), key_size,
-                            address, BlockCodec::kFast, block, workspace);
+      const auto keys = buffer_.subspan(first * key_size, key_count * key_size);
+      if (first == 0)
+        plan = columnar::learn_plan({keys.data(), key_size, key_count}, kDefaultStoredByteCost);
+      header = encode_block(keys, key_size, address, BlockCodec::kFast, block, workspace,
+                            /*part_index=*/0, plan.fields);
     }
     bytes.append(reinterpret_cast<const char*>(block.data()), header.block_bytes);
     offsets.push_back(bytes.size());

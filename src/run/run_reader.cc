@@ -66,10 +66,20 @@ struct RunReader::OpenBlock {
   bool is_left_of_cut(const sort::RecordFormat& format, uint32_t run_id, size_t index,
                       const sort::Cut& cut) {
     const uint64_t ordinal = get_ordinal(index);
-    const std::byte* const record = reader.read_record(ordinal);
     return format.has_rows()
-               ? sort::is_left_of_cut(sort::Row(record).get_key(), run_id, ordinal, cut)
-               : sort::is_left_of_cut(format.get_layout(), record, run_id, ordinal, cut);
+               ? sort::is_left_of_cut(sort::Row(reader.read_record(ordinal)).get_key(), run_id,
+                                      ordinal, cut)
+               : sort::is_left_of_cut(format.get_layout(),
+                                      read_key_fields(format.get_layout(), ordinal), run_id,
+                                      ordinal, cut);
+  }
+
+  // Returns a record in which only the key's fields are valid.
+  const std::byte* read_key_fields(const sort::RecordLayout& layout, uint64_t ordinal) {
+    uint32_t end = 0;
+    for (const sort::KeyField& field : layout.get_fields())
+      end = std::max(end, field.offset + field.length);
+    return reader.read_record(ordinal, end);
   }
 };
 
@@ -462,10 +472,10 @@ Status RunReader::sample_records(uint64_t first_ordinal, uint64_t end_ordinal, u
     if (ordinal >= block.end.ordinal) {
       RS_ASSIGN_OR_RETURN(block, read_block_with_record(ordinal, workspace));
     }
-    std::string key =
-        plan_->format.has_rows()
-            ? std::string(block.find_row_key(ordinal))
-            : plan_->format.get_layout().get_normalized_key(block.reader.read_record(ordinal));
+    std::string key = plan_->format.has_rows()
+                          ? std::string(block.find_row_key(ordinal))
+                          : plan_->format.get_layout().get_normalized_key(
+                                block.read_key_fields(plan_->format.get_layout(), ordinal));
     samples.push_back({std::move(key), run_id_, ordinal});
     if (stride >= end_ordinal - ordinal) break;  // The sum could overflow.
   }

@@ -38,7 +38,8 @@ class RunWriter {
       : plan_(plan),
         options_(options),
         encoder_(plan.format.get_unit_size(), options.codec,
-                 options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost) {}
+                 options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost,
+                 options.unit_count * plan.format.get_unit_size()) {}
 
   template <typename Source>
   Result<RunSummary> write_file(Source& source) {

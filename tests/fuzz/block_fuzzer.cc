@@ -27,8 +27,11 @@ Bytes read_slice(std::span<const std::byte> block, uint32_t record_size) {
 void check_round_trip(std::span<const std::byte> records, uint32_t record_size,
                       run::BlockCodec codec, uint16_t part_index) {
   Bytes block(run::kBlockHeaderBytes + records.size());
+  const columnar::Plan plan = columnar::learn_plan(
+      {records.data(), record_size, records.size() / record_size}, /*stored_byte_cost=*/100);
   block.resize(
-      run::encode_block(records, record_size, {}, codec, block, workspace, part_index).block_bytes);
+      run::encode_block(records, record_size, {}, codec, block, workspace, part_index, plan.fields)
+          .block_bytes);
   block.shrink_to_fit();
   Bytes decoded(records.size());
   RS_CHECK(run::decode_block(block, record_size, {}, decoded, workspace).value().part_index ==

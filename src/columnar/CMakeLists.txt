@@ -1,0 +1,1 @@
+add_source_directory(columnar sort)

@@ -1,0 +1,59 @@
+// Compresses fixed-width records field by field. Measurements: journal/field-codec.md.
+//
+// A payload is a table, and then 8 zero bytes. A table is its fields from left to right, each of
+// which starts with a byte for its FieldKind and one for its size. The rest, by kind:
+//
+//   kConstant    The value.
+//   kBits        At most 8 bytes. A mask of the bits that vary, the other bits, and an array with
+//                the varying bits of each row.
+//   kDeltas      At most 8 bytes. A NumberFormat, the width of deltas, the number of exceptions,
+//                an array with each row's number less the previous one, and for each exception its
+//                row and its value. Row 0 is an exception.
+//   kRuns        The number of runs of equal values, the width of lengths, an array with each
+//                run's length less 1, and the table of their values.
+//   kDictionary  The number of values, an array with an index for each row, and their table.
+//   kText        The delimiter, the padding, the number of tokens, and the table of each token.
+//
+// Counts and rows have 16 bits, and all integers are little-endian. An array is packed from the
+// least significant bit and padded to a whole byte.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "columnar/plan.h"
+#include "columnar/table.h"
+
+namespace rangesort::columnar {
+
+inline constexpr size_t kMinRecordSize = kWordBytes;
+
+// Returns the size of the `workspace` arguments below, which are 8-byte aligned. A payload must be
+// read with a workspace of its encoder's size. Requires: `max_records_bytes` is from 64 to 256 KiB.
+constexpr size_t get_workspace_bytes(size_t max_records_bytes) { return 3 * max_records_bytes; }
+
+// Returns the size of the payload, or 0 if it exceeds `output`.
+size_t encode_records(Table records, const TablePlan& plan, std::span<std::byte> output,
+                      std::span<std::byte> workspace);
+
+struct Payload {
+  std::span<const std::byte> bytes;
+  size_t record_size = 0;
+  size_t record_count = 0;
+};
+
+// Fills `output` with the records from `first_row`. Returns whether the payload is valid, which
+// does not depend on the rows; there may be none. Uses only the first half of `workspace`.
+bool decode_records(const Payload& payload, size_t first_row, MutableTable output,
+                    std::span<std::byte> workspace);
+
+// Sets at least the first `prefix_bytes` of `record`. Requires: `payload` is valid.
+void decode_prefix(const Payload& payload, size_t row, size_t prefix_bytes, std::byte* record,
+                   std::span<std::byte> workspace);
+
+// Writes a payload with `row_count` of the records from `first_row`, mostly by copying their bits.
+// Returns its size, or 0 if it exceeds `output`. Requires: `payload` is valid.
+size_t slice_records(const Payload& payload, size_t first_row, size_t row_count,
+                     std::span<std::byte> output, std::span<std::byte> workspace);
+
+}  // namespace rangesort::columnar
