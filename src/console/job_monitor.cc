@@ -105,9 +105,12 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
     job_.set_output(previous.output());  // Where the submission found it, even if it was moved.
     // A preparation is meant to be continued by another command.
     const proto::JobRequest& submitted = submission_.submit();
-    const bool has_other_count =
-        job_.state() == proto::SUCCEEDED && submitted.has_expected_record_count() &&
-        job_.input_bytes() / submitted.record_size() != submitted.expected_record_count();
+    const uint64_t record_count = submitted.has_text_format()
+                                      ? job_.record_count() + job_.rejected_record_count()
+                                      : job_.input_bytes() / submitted.record_size();
+    const bool has_other_count = job_.state() == proto::SUCCEEDED &&
+                                 submitted.has_expected_record_count() &&
+                                 record_count != submitted.expected_record_count();
     if ((job_.request_tag() != previous.request_tag() || has_other_count) && !submitted.prepare()) {
       mismatch_ = make_error(StatusCode::kFailedPrecondition,
                              "job_id={} did not finish this command: it now has the input or the "

@@ -151,6 +151,12 @@ std::vector<std::string> format_warnings(const proto::JobStatus& job, int64_t no
   add_file_warnings(job.omitted_files(), "omitted file", "not in the output", lines);
   add_file_warnings(job.late_files(), "late file", "not in the output", lines);
   add_file_warnings(job.removed_sources(), "removed file", "no longer in the input", lines);
+  if (job.rejected_record_count() > 0) {
+    lines.push_back(
+        fmt::format("warning: bad_record_count={}, not in the ranges; the manifest names the file "
+                    "that has them",
+                    job.rejected_record_count()));
+  }
   if (!job.input_warning().empty()) lines.push_back("warning: input: " + job.input_warning());
   return lines;
 }

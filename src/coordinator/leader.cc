@@ -33,7 +33,8 @@ proto::ClientRequest make_probe_request(const scheduler::Submission& submission)
 Result<scheduler::Submission> inspect_continuation(const proto::JobRequest& request,
                                                    const proto::JobRecord& open_job,
                                                    const std::stop_token& stop_token) {
-  Result<scheduler::Submission> submission = inspect_submission(request, stop_token);
+  Result<scheduler::Submission> submission =
+      inspect_submission(request, stop_token, open_job.request());
   if (submission.ok() && submission->inputs.ok() && !submission->published_job) {
     RS_RETURN_IF_ERROR(input::check_uncovered_directories(open_job, request, *submission->inputs));
   }
@@ -218,11 +219,11 @@ void Leader::start_inspections() {
                        stop_token = pending.inspection.get_token()]() -> Continuation {
       auto submission = std::make_shared<Result<scheduler::Submission>>(
           inspect_continuation(request, open_job, stop_token));
-      Result<std::string> sampled_keys = std::string();
+      Result<proto::DryRunReply> sample = proto::DryRunReply();
       if (submission->ok() && is_dry_run && !stop_token.stop_requested())
-        sampled_keys = sample_dry_run_input(**submission);
+        sample = sample_dry_run_input(**submission);
       return [=](Leader& leader) {
-        leader.finish_inspection(request_id, std::move(*submission), sampled_keys);
+        leader.finish_inspection(request_id, std::move(*submission), sample);
         leader.start_inspections();
       };
     });
@@ -231,7 +232,7 @@ void Leader::start_inspections() {
 
 void Leader::finish_inspection(scheduler::RequestId request_id,
                                Result<scheduler::Submission> submission,
-                               const Result<std::string>& sampled_keys) {
+                               const Result<proto::DryRunReply>& sample) {
   if (!pending_requests_.contains(request_id)) return;
   PendingRequest& pending = pending_requests_.at(request_id);
   const uint64_t observation_index = std::exchange(pending.observation_index, {}).value();
@@ -250,17 +251,17 @@ void Leader::finish_inspection(scheduler::RequestId request_id,
   pending.storage_error = get_message(keep_outage(error));
   if (!submission.ok()) return send_reply(request_id, make_error_reply(submission.status()));
   if (!pending.is_dry_run) return scheduler_.handle_submission(request_id, *std::move(submission));
-  const Status status = start_dry_run(request_id, *submission, sampled_keys);
+  const Status status = start_dry_run(request_id, *submission, sample);
   if (!status.ok()) send_reply(request_id, make_error_reply(status));
 }
 
 Status Leader::start_dry_run(scheduler::RequestId request_id,
                              const scheduler::Submission& submission,
-                             const Result<std::string>& sampled_keys) {
-  RS_RETURN_IF_ERROR(sampled_keys.status());
+                             const Result<proto::DryRunReply>& sample) {
+  RS_RETURN_IF_ERROR(sample.status());
   proto::ClientReply& reply = pending_requests_.at(request_id).dry_run_reply;
   RS_ASSIGN_OR_RETURN(*reply.mutable_dry_run(), scheduler_.plan_dry_run(submission));
-  reply.mutable_dry_run()->set_sampled_keys(*sampled_keys);
+  reply.mutable_dry_run()->MergeFrom(*sample);
   for (const std::string& notice : submission.notices) reply.add_notices(notice);
   scheduler_.handle_request(request_id, make_probe_request(submission));
   return {};

@@ -101,10 +101,10 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Returns false if a newer observation for `output_url` has already ended.
   bool try_record_observation(const std::string& output_url, uint64_t observation_index);
   void finish_inspection(scheduler::RequestId request_id, Result<scheduler::Submission> submission,
-                         const Result<std::string>& sampled_keys);
+                         const Result<proto::DryRunReply>& sample);
   // Plans the job and asks every worker to probe its storage. Requires: the request is pending.
   Status start_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
-                       const Result<std::string>& sampled_keys);
+                       const Result<proto::DryRunReply>& sample);
   void send_reply(scheduler::RequestId request_id, proto::ClientReply reply);
 
   void apply_effect(scheduler::SendMessage& effect);

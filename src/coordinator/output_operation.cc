@@ -248,7 +248,7 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::OutputStorage& storag
                    .size_bytes = proto::get_range_file_bytes(job.request(), accepted),
                    .version = accepted.version()}));
     if (is_range_intact && accepted.has_block_checksums_url()) {
-      const uint64_t size_bytes = output::get_checksum_bytes(job, accepted);
+      const uint64_t size_bytes = output::get_checksum_bytes(accepted, job.request().record_size());
       RS_ASSIGN_OR_RETURN(is_range_intact,
                           is_intact(storage, job, files,
                                     {.url = accepted.block_checksums_url(),

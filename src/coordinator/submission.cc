@@ -18,18 +18,22 @@
 #include "input/input_listing.h"
 #include "input/input_selection.h"
 #include "input/size_estimate.h"
+#include "input/text_reader.h"
 #include "input/uncovered_directories.h"
 #include "output/columns.h"
-#include "output/output_reader.h"
+#include "output/output_files.h"
 #include "output/publication.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 #include "scheduler/jobs/input_reconciliation.h"
-#include "sort/record_layout.h"
+#include "sort/record_format.h"
 #include "storage/extents.h"
 #include "storage/output_storage.h"
 #include "storage/url.h"
+#include "text/line_text.h"
+#include "text/record_defect.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -46,27 +50,32 @@ Status check_absolute_url(const std::string& url) {
                     "url={} must be an absolute path or s3://bucket/prefix", url);
 }
 
-void inherit_columns(const std::set<std::string>& columns, const sort::RecordLayout& layout,
+void inherit_columns(const std::set<std::string>& columns, const sort::RecordFormat& format,
                      scheduler::Submission& submission) {
-  if (columns.empty() || !submission.request.columns().empty()) return;
-  const Result<std::string> inherited = output::normalize_columns(*columns.begin(), layout);
+  if (columns.empty() || !submission.request.columns().empty() || format.has_rows()) return;
+  const Result<std::string> inherited =
+      output::normalize_columns(*columns.begin(), format.get_layout());
   if (columns.size() == 1 && inherited.ok()) return submission.request.set_columns(*inherited);
   submission.notices.emplace_back(
       "the columns of the earlier outputs differ or do not fit the key; choose with --columns");
 }
 
-void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission,
-                   const std::stop_token& stop_token) {
+Status inspect_input(const sort::RecordFormat& format, const proto::JobRequest& known_request,
+                     scheduler::Submission& submission, const std::stop_token& stop_token) {
   Result<input::InputListing> listing = input::inspect_inputs(
-      submission.request, {.stop_token = stop_token,
-                           .filter_files = make_dataset_filter(submission.request),
-                           .resolve_expansions = dataset::resolve_job_input});
+      submission.request,
+      {.stop_token = stop_token,
+       .known_format = known_request.has_text_format() ? &known_request.text_format() : nullptr,
+       .filter_files = make_dataset_filter(submission.request),
+       .resolve_expansions = dataset::resolve_job_input});
   if (!listing.ok()) {
     submission.inputs = listing.status();
-    return;
+    // Without a listing, the format of text is unknown, so the request matches no job.
+    return format.has_rows() ? listing.status() : Status();
   }
+  proto::set_record_format(listing->format, submission.request);
   submission.notices = std::move(listing->notices);
-  inherit_columns(listing->columns, layout, submission);
+  inherit_columns(listing->columns, format, submission);
   submission.provenance = std::move(listing->provenance);
   submission.sorted_urls = std::move(listing->sorted_urls);
   submission.is_listing_complete = listing->is_complete;
@@ -76,6 +85,7 @@ void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& subm
     submission.inputs = listing->refusal;
     submission.refused_inputs = std::move(listing->files);
   }
+  return {};
 }
 
 // Gives each input file of the published job its current version, if that has the recorded content.
@@ -90,10 +100,10 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
   uint64_t compared_bytes = 0;
   size_t unreadable_count = 0;
   const auto compare_files = [&]() -> Status {
-    const uint32_t record_size = job.request().record_size();
+    const proto::RecordFormat format = proto::make_record_format(job.request());
     RS_ASSIGN_OR_RETURN(
         const auto contents,
-        input::digest_files(files, record_size, compared_bytes + record_size, stop_token));
+        input::digest_files(files, format, compared_bytes + format.record_size(), stop_token));
     for (size_t index = 0; index < files.size(); ++index) {
       const proto::InputFile& file = files[index];
       read_error.Update(contents[index].status());
@@ -151,8 +161,10 @@ Status inspect_output(scheduler::Submission& submission) {
     }
     submission.published_staging_url = storage->get_staging_url(output_url, job_id);
     // A repeated submission must not report success for an output that has since lost a file.
-    RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(output_url));
-    RS_RETURN_IF_ERROR(reader.check_files());
+    RS_ASSIGN_OR_RETURN(const output::Manifest manifest,
+                        output::read_required_manifest(output_url));
+    RS_RETURN_IF_ERROR(
+        output::OutputFiles(output_url, manifest).open_ranges({0, manifest.record_count}));
   }
   return {};
 }
@@ -207,19 +219,60 @@ Status commit_published_job(const scheduler::Submission& submission) {
   return record_commit(job);
 }
 
+// Collects the first records of a dry run.
+class RecordCollector final : public input::TextConsumer {
+ public:
+  explicit RecordCollector(proto::DryRunReply& sample) : sample_(sample) {}
+
+  Status add_row(const sort::RowContent& row, uint64_t) override {
+    sample_.add_sampled_records(text::quote_value(text::remove_terminator(row.record)));
+    return std::cmp_less(sample_.sampled_records_size(), kSampleKeyCount)
+               ? Status()
+               : absl::CancelledError("");
+  }
+  Status end_extent(int, proto::MappedSplit::Content, const Status& status, bool) override {
+    return status;
+  }
+
+ private:
+  proto::DryRunReply& sample_;
+};
+
+Result<proto::DryRunReply> sample_text_input(const proto::JobRequest& request,
+                                             std::span<const proto::InputFile> files) {
+  RS_ASSIGN_OR_RETURN(const text::RecordSyntax syntax,
+                      text::RecordSyntax::parse(proto::make_record_format(request)));
+  proto::DryRunReply sample;
+  const auto file = std::ranges::find_if_not(files, proto::is_empty_file);
+  if (file == files.end()) return sample;
+  storage::ExtentList extents;
+  *extents.Add() = storage::make_whole_extent(*file);
+  RecordCollector collector(sample);
+  std::vector<std::byte> buffer(text::kFileHeadBytes);
+  const Status status = input::read_text_extents(
+      extents, syntax, {.max_bad_record_count = request.input_options().max_bad_record_count()},
+      buffer, collector);
+  if (!absl::IsCancelled(status)) RS_RETURN_IF_ERROR(convert_to_refusal(status));
+  return sample;
+}
+
 }  // namespace
 
 Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request,
-                                                 const std::stop_token& stop_token) {
-  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(request.key(), request.record_size()));
+                                                 const std::stop_token& stop_token,
+                                                 const proto::JobRequest& open_request) {
+  RS_ASSIGN_OR_RETURN(const sort::RecordFormat format,
+                      sort::RecordFormat::parse(proto::make_record_format(request)));
   for (const std::string& url : request.input_urls()) RS_RETURN_IF_ERROR(check_absolute_url(url));
   RS_RETURN_IF_ERROR(check_absolute_url(request.output_url()));
 
   scheduler::Submission submission{.request = request, .job_id = generate_random_id()};
-  submission.request.set_key(layout.format_specification());
-  RS_ASSIGN_OR_RETURN(*submission.request.mutable_columns(),
-                      output::normalize_columns(request.columns(), layout));
+  submission.request.set_record_size(format.get_unit_size());
+  if (!format.has_rows()) {
+    submission.request.set_key(format.get_layout().format_specification());
+    RS_ASSIGN_OR_RETURN(*submission.request.mutable_columns(),
+                        output::normalize_columns(request.columns(), format.get_layout()));
+  }
   // A client without the mount cannot resolve symbolic links, and an output must have one name.
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
                       storage::normalize_url(request.output_url()));
@@ -235,7 +288,9 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     return submission;
   }
   release_free_memory();
-  inspect_input(layout, submission, stop_token);
+  RS_RETURN_IF_ERROR(inspect_input(
+      format, submission.published_job ? submission.published_job->request() : open_request,
+      submission, stop_token));
   if (submission.inputs.ok() && !submission.published_job) {
     RS_RETURN_IF_ERROR(input::estimate_sizes(submission.request, *submission.inputs));
   }
@@ -250,16 +305,17 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   return submission;
 }
 
-Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
+Result<proto::DryRunReply> sample_dry_run_input(scheduler::Submission& submission) {
   RS_RETURN_IF_ERROR(submission.inputs.status());
   std::vector<proto::InputFile>& files = *submission.inputs;
   const proto::JobRequest& request = submission.request;
-  const uint32_t record_size = request.record_size();
-  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(request.key(), record_size));
   RS_RETURN_IF_ERROR(convert_to_refusal(run_in_parallel(
       files.size(), kStorageConcurrency,
       [&](size_t index, size_t) { return storage::check_readable(files[index]); })));
+  if (request.has_text_format()) return sample_text_input(request, files);
+  const uint32_t record_size = request.record_size();
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(request.key(), record_size));
   uint64_t record_count = 0;
   for (const proto::InputFile& file : files) record_count += file.size_bytes() / record_size;
   if (std::ranges::any_of(files, &proto::InputFile::is_size_estimated)) {
@@ -275,7 +331,8 @@ Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
     return absl::InvalidArgumentError(*message);
   }
   const uint64_t key_count = std::min(kSampleKeyCount, record_count);
-  std::string keys;
+  proto::DryRunReply sample;
+  std::string& keys = *sample.mutable_sampled_keys();
   auto file = files.begin();
   uint64_t file_start = 0;
   for (uint64_t index = 0; index < key_count; ++index) {
@@ -290,7 +347,7 @@ Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
     if (record->size() < record_size) continue;
     keys += layout.get_normalized_key(reinterpret_cast<const std::byte*>(record->data()));
   }
-  return keys;
+  return sample;
 }
 
 }  // namespace rangesort::coordinator

@@ -12,12 +12,14 @@ namespace rangesort::coordinator {
 // Validates `request`, lists its input and inspects its output. Writes nothing but the commit of a
 // dataset's transaction whose output is published. Returns kInvalidArgument for a request that
 // cannot match any job, and kUnavailable for a storage outage. After a stop request, it returns
-// soon, with any result.
+// soon, with any result. `open_request` is that of the output's unfinished job, if it has one.
 Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request,
-                                                 const std::stop_token& stop_token = {});
+                                                 const std::stop_token& stop_token = {},
+                                                 const proto::JobRequest& open_request = {});
 
-// Returns the concatenated normalized keys of a few evenly spaced input records, and adds a notice
-// to `submission` if sizes are estimated. Returns kInvalidArgument if any input file is unreadable.
-Result<std::string> sample_dry_run_input(scheduler::Submission& submission);
+// Returns the sampled_keys of a few evenly spaced input records, or the first records of text. Adds
+// a notice to `submission` if sizes are estimated. Returns kInvalidArgument if any input file is
+// unreadable.
+Result<proto::DryRunReply> sample_dry_run_input(scheduler::Submission& submission);
 
 }  // namespace rangesort::coordinator

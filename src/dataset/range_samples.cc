@@ -19,7 +19,8 @@ Status sample_ranges(const std::string& root_url, const proto::DatasetOutput& ou
   for (size_t index = 0; index < files.size(); ++index) {
     output::describe_range_content(manifest, manifest.ranges[index], files[index]);
   }
-  RS_ASSIGN_OR_RETURN(auto samples, input::sample_files(files, manifest.record_size));
+  RS_ASSIGN_OR_RETURN(auto samples,
+                      input::sample_files(files, output::make_record_format(manifest)));
   Status status;
   for (size_t index = 0; index < files.size(); ++index) {
     const std::string path = output.path() + '/' + manifest.ranges[index].path;

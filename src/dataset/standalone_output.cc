@@ -56,7 +56,9 @@ Result<std::vector<std::optional<proto::SourceFile>>> read_files_again(
   const uint32_t record_size = output.manifest.record_size;
   const uint64_t max_bytes =
       std::min<uint64_t>(max_record_count, INT64_MAX / record_size) * record_size;
-  RS_ASSIGN_OR_RETURN(auto digests, input::digest_files(present_files, record_size, max_bytes, {}));
+  RS_ASSIGN_OR_RETURN(
+      auto digests, input::digest_files(present_files, output::make_record_format(output.manifest),
+                                        max_bytes, {}));
   for (Result<proto::SourceFile>& digest : digests) {
     if (!digest.ok()) continue;
     const size_t index = indexes_by_url.at(digest->url());

@@ -10,6 +10,7 @@
 #include "output/sources.h"
 #include "proto/file_lists.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -49,16 +50,25 @@ proto::FileLists convert_to_lists(const std::string& output_url, const output::M
   return lists;
 }
 
+// Returns the options that divide a file into records.
+std::string describe_framing(const proto::RecordFormat& format) {
+  const Result<text::TextSchema> schema = text::read_schema(format.text_format(), format.key());
+  if (!schema.ok()) return fmt::format("record_size={}", format.record_size());
+  return fmt::format("input_format={}{}", text::get_format_name(schema->options.kind),
+                     schema->options.no_header ? " with --no-header" : "");
+}
+
 // Returns one element for each of `selection.outputs`.
-Result<std::vector<output::OutputSources>> read_all_sources(uint32_t record_size,
+Result<std::vector<output::OutputSources>> read_all_sources(const proto::JobRequest& request,
                                                             InputSelection& selection) {
+  const std::string expected_framing = describe_framing(proto::make_record_format(request));
   std::vector<output::OutputSources> all_sources;
   ListingBudget budget;
   for (const ListedOutput& output : selection.outputs) {
-    if (output.manifest.record_size != record_size) {
-      selection.refusals.add_refusal(output.url,
-                                     "its manifest has record_size={}, not record_size={}",
-                                     output.manifest.record_size, record_size);
+    const std::string framing = describe_framing(output::make_record_format(output.manifest));
+    if (framing != expected_framing) {
+      selection.refusals.add_refusal(output.url, "its manifest has {}, not {}", framing,
+                                     expected_framing);
     }
     Result<output::OutputSources> sources = output::read_sources(output.url, output.manifest);
     RS_RETURN_IF_ERROR(keep_outage(sources.status()));
@@ -146,7 +156,7 @@ Status inherit_provenance(const proto::JobRequest& request, InputSelection& sele
                           InputListing& listing) {
   if (selection.outputs.empty()) return absl::OkStatus();
   RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(request.record_size(), selection));
+                      read_all_sources(request, selection));
   if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
     output::find_repeated_sources(
         all_sources, selection.refusals,

@@ -1,6 +1,7 @@
 #include "input/file_checks.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <string_view>
@@ -12,7 +13,9 @@
 #include "input/file_names.h"
 #include "input/hash_checker.h"
 #include "input/record_framing.h"
+#include "input/text_layout.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/outage_detector.h"
 #include "storage/url.h"
@@ -121,7 +124,24 @@ void check_checksums(const proto::InputOptions& options, InputSelection& selecti
 
 }  // namespace
 
-void check_description_files(InputSelection& selection) {
+void check_description_files(const proto::JobRequest& request, InputSelection& selection) {
+  // JSON Lines may be named *.json, unless other files have an extension that is only theirs.
+  const auto is_json = [](std::string_view url) {
+    return absl::EqualsIgnoreCase(std::string(get_extension(remove_compression_extension(url))),
+                                  "json");
+  };
+  const proto::TextFormat::Kind kind = request.text_format().kind();
+  const bool may_read_json =
+      request.has_text_format() &&
+      (kind == proto::TextFormat::JSON_LINES || kind == proto::TextFormat::BY_EXTENSION) &&
+      std::ranges::none_of(selection.files, [&](const proto::InputFile& file) {
+        return text::find_format_by_extension(file.url()) && !is_json(file.url());
+      });
+  const auto has_description_name = [&](const std::string& url) {
+    std::string name = storage::get_base_name(url);
+    if (may_read_json && is_json(name)) name.resize(name.rfind('.'));
+    return is_description_name(name);
+  };
   // Only for the URLs that another extends, to keep a large listing small.
   absl::flat_hash_map<std::string_view, uint64_t> subject_sizes;
   const auto get_subject_url = [](std::string_view url) {
@@ -141,7 +161,7 @@ void check_description_files(InputSelection& selection) {
   for (const proto::InputFile& file : selection.files) {
     const uint64_t size_bytes = proto::get_stored_bytes(file);
     if (size_bytes == 0 || file.is_included() ||
-        (!is_description_name(storage::get_base_name(file.url())) &&
+        (!has_description_name(file.url()) &&
          subject_sizes[get_subject_url(file.url())] <= size_bytes)) {
       continue;
     }
@@ -181,7 +201,12 @@ void check_files(const proto::JobRequest& request, InputSelection& selection) {
   for (size_t index = 0; index < count; ++index) {
     sample.push_back(record_files[index * record_files.size() / count]);
   }
-  const auto check_head = [&](const auto& file) { return check_file_head(file, format); };
+  const Result<text::RecordSyntax> syntax =
+      text::RecordSyntax::parse(proto::make_record_format(request));
+  const auto check_head = [&](const proto::InputFile& file) {
+    return syntax.ok() ? read_checked_layout(*syntax, file).status()
+                       : check_file_head(file, format);
+  };
   for (const auto& [file, error] : inspect_files(sample, check_head)) {
     // A map reports an unreadable file.
     if (is_malformed_input(error)) selection.bad_files[file->url()] = error;

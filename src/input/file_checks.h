@@ -7,7 +7,7 @@ namespace rangesort::input {
 
 // Makes a bad file of each that seems to describe other files: by its name, or because it is named
 // like a larger file with one more extension. Reads nothing, and needs the whole listing.
-void check_description_files(InputSelection& selection);
+void check_description_files(const proto::JobRequest& request, InputSelection& selection);
 
 // Checks the name and the size of every file, and the start of a few. Maps check all content.
 // Adds to the refusals and the bad files. For --prepare, skips unfinished uploads.

@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "input/content_stream.h"
+#include "input/text_reader.h"
 #include "proto/input_file.h"
 #include "provenance/content_digest.h"
 
@@ -31,10 +32,51 @@ Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t rec
   return source;
 }
 
+// Keeps the digest of the last extent.
+class DigestConsumer final : public TextConsumer {
+ public:
+  DigestConsumer(proto::SourceFile& source, std::stop_token stop_token)
+      : source_(source), stop_token_(std::move(stop_token)) {}
+
+  Status add_row(const sort::RowContent&, uint64_t) override { return {}; }
+  Status end_extent(int, proto::MappedSplit::Content content, const Status& status, bool) override {
+    source_.set_size_bytes(content.size_bytes());
+    *source_.mutable_digest() = std::move(*content.mutable_digest());
+    return status;
+  }
+  Status set_progress(double) override {
+    return stop_token_.stop_requested() ? absl::CancelledError("the client has left") : Status();
+  }
+
+ private:
+  proto::SourceFile& source_;
+  const std::stop_token stop_token_;
+};
+
+// A record that `max_bytes` cuts short is digested as far as it goes, or rejected.
+Result<proto::SourceFile> digest_text_file(const proto::InputFile& file,
+                                           const proto::RecordFormat& format, uint64_t max_bytes,
+                                           const std::stop_token& stop_token) {
+  RS_ASSIGN_OR_RETURN(const text::RecordSyntax syntax, text::RecordSyntax::parse(format));
+  proto::SourceFile source = proto::make_source_file(file);
+  storage::ExtentList extents;
+  *extents.Add() = storage::make_whole_extent(file);
+  if (proto::is_compressed(file) || max_bytes < file.size_bytes()) {
+    extents[0].set_size_bytes(max_bytes);
+  }
+  std::vector<std::byte> buffer(std::min(max_bytes, kBufferBytes));
+  DigestConsumer consumer(source, stop_token);
+  RS_RETURN_IF_ERROR(
+      read_text_extents(extents, syntax, {.max_bad_record_count = UINT64_MAX}, buffer, consumer));
+  source.set_size_bytes(std::min(source.size_bytes(), max_bytes));
+  provenance::finish_digest(*source.mutable_digest());
+  return source;
+}
+
 }  // namespace
 
 Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const proto::InputFile> files,
-                                                            uint32_t record_size,
+                                                            const proto::RecordFormat& format,
                                                             uint64_t max_bytes,
                                                             const std::stop_token& stop_token) {
   std::vector<Result<proto::SourceFile>> sources(files.size());
@@ -45,7 +87,10 @@ Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const prot
           const bool fills_window =
               max_bytes > kBufferBytes && files[index].compression() == proto::COMPRESSION_ZSTD;
           if (fills_window != is_serial) return Status();
-          sources[index] = digest_file(files[index], record_size, max_bytes, stop_token);
+          sources[index] =
+              format.has_text_format()
+                  ? digest_text_file(files[index], format, max_bytes, stop_token)
+                  : digest_file(files[index], format.record_size(), max_bytes, stop_token);
           const Status& status = sources[index].status();
           return absl::IsUnavailable(status) || stop_token.stop_requested() ? status : Status();
         }));

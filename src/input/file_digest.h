@@ -19,20 +19,21 @@ inline constexpr size_t kDigestBatchFileCount = 16384;
 
 // Returns each of `files` with the size and the digest of its first `max_bytes`, or of all of it if
 // it is shorter. Fails as a whole only for an outage or a stop request.
-// Requires: `record_size` divides `max_bytes`.
+// Requires: format.record_size divides `max_bytes`.
 Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const proto::InputFile> files,
-                                                            uint32_t record_size,
+                                                            const proto::RecordFormat& format,
                                                             uint64_t max_bytes,
                                                             const std::stop_token& stop_token);
 
 // As digest_files, for as many first records as the overlap rule needs to find a file that starts
 // alike. That takes one small request for each file.
 inline Result<std::vector<Result<proto::SourceFile>>> sample_files(
-    std::span<const proto::InputFile> files, uint32_t record_size) {
+    std::span<const proto::InputFile> files, const proto::RecordFormat& format) {
+  const uint32_t record_size = format.record_size();
   constexpr uint64_t kSampleBytes = 64 * kKiB;
   const uint64_t record_count =
       std::max<uint64_t>(kSampleBytes / record_size, provenance::kHeadRecordCount);
-  return digest_files(files, record_size, record_count * record_size, {});
+  return digest_files(files, format, record_count * record_size, {});
 }
 
 }  // namespace rangesort::input

@@ -33,8 +33,8 @@ constexpr auto kFileWords = std::to_array<std::string_view>(
 // Each holds no records, or unfinished or earlier versions of files that are elsewhere.
 constexpr auto kBookkeepingPatterns = std::to_array<std::string_view>(
     {// rangesort.
-     "_dataset", "_manifest.json", "_inputs.json", "_checksums-*.bin", ".rangesort*",
-     ".*.rangesort-*",
+     "_dataset", "_manifest.json", "_inputs.json", "_checksums-*.bin", "_rejected.jsonl",
+     ".rangesort*", ".*.rangesort-*",
      // Hadoop, Spark and Hive.
      "_SUCCESS", "_temporary", "_temporary_[0-9]*[0-9]", "_tmp", "_logs", "_committed_[0-9]*[0-9]",
      "_committed_vacuum*[0-9]", "_started_[0-9]*[0-9]", ".*.crc", "_metadata", "_common_metadata",

@@ -10,6 +10,7 @@
 #include "input/file_digest.h"
 #include "input/file_names.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "provenance/source_matching.h"
 #include "storage/extents.h"
 
@@ -92,7 +93,7 @@ class HeldFileFinder {
       files.push_back(storage::make_input_file(
           {source.file->url(), source.file->size_bytes(), source.file->version()}));
     }
-    RS_ASSIGN_OR_RETURN(auto samples, sample_files(files, request_.record_size()));
+    RS_ASSIGN_OR_RETURN(auto samples, sample_files(files, proto::make_record_format(request_)));
     std::vector<Source> unread_sources;
     for (size_t index = 0; index < sources.size(); ++index) {
       if (samples[index].ok())
@@ -108,7 +109,7 @@ class HeldFileFinder {
     std::vector<proto::InputFile> files;
     files.reserve(files_.size());
     for (const proto::InputFile* const file : files_) files.push_back(*file);
-    RS_ASSIGN_OR_RETURN(auto samples, sample_files(files, request_.record_size()));
+    RS_ASSIGN_OR_RETURN(auto samples, sample_files(files, proto::make_record_format(request_)));
     const size_t source_count = sources.size();
     for (Result<proto::SourceFile>& sample : samples) {
       if (!sample.ok()) sample = proto::SourceFile();  // A bad file is reported as such.

@@ -15,11 +15,13 @@
 #include "input/input_errors.h"
 #include "input/input_selection.h"
 #include "input/renamed_files.h"
+#include "input/text_inspection.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/late_files.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/listing_cache.h"
 #include "storage/url.h"
@@ -224,6 +226,39 @@ void add_superseded_files(const proto::JobRecord& job, const InputSelection& sel
   }
 }
 
+Result<InputListing> check_selection(const proto::JobRequest& request, InputSelection selection) {
+  InputListing listing{.notices = std::move(selection.notices),
+                       .provenance = std::move(selection.provenance),
+                       .sorted_urls = std::move(selection.sorted_urls),
+                       .format = proto::make_record_format(request),
+                       .is_complete = selection.omissions.get_count() == 0};
+  check_files(request, selection);
+  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
+  settle_bad_files(request, selection, listing);
+  report_unused_patterns(request.input_options(), selection, listing);
+  record_skipped_files(selection, listing);
+  for (const ListedOutput& output : selection.outputs) {
+    if (!output.manifest.columns.empty()) listing.columns.insert(output.manifest.columns);
+  }
+  listing.files = std::move(selection.files);
+  for (proto::InputFile& file : listing.files) {
+    listing.total_bytes += file.size_bytes();
+    file.clear_device_id();
+  }
+  RS_RETURN_IF_ERROR(check_list_size(listing));
+  RefusalList refusals = selection.omissions;
+  refusals.add_list(selection.refusals);
+  // Any other refusal changes the count. The job counts the records of text and of compressed
+  // files.
+  if (!request.prepare() && refusals.get_count() == 0 &&
+      (!request.has_text_format() || listing.total_bytes == 0) &&
+      std::ranges::none_of(listing.files, proto::is_compressed)) {
+    check_record_count(request, listing, refusals);
+  }
+  listing.refusal = refusals.get_status();
+  return listing;
+}
+
 }  // namespace
 
 Result<InputListing> inspect_inputs(const proto::JobRequest& request,
@@ -245,33 +280,15 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   guarded_context.cache_guard = &cache_guard;
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, guarded_context));
   storage::wait_for_version_resolution(selection.files);
-  InputListing listing{.notices = std::move(selection.notices),
-                       .provenance = std::move(selection.provenance),
-                       .sorted_urls = std::move(selection.sorted_urls),
-                       .is_complete = selection.omissions.get_count() == 0};
-  check_files(request, selection);
-  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
-  settle_bad_files(request, selection, listing);
-  report_unused_patterns(request.input_options(), selection, listing);
-  record_skipped_files(selection, listing);
-  for (const ListedOutput& output : selection.outputs) {
-    if (!output.manifest.columns.empty()) listing.columns.insert(output.manifest.columns);
+  // A job's own listings keep its format.
+  if (!request.has_text_format() || !context.job->job_id().empty()) {
+    return check_selection(request, std::move(selection));
   }
-  listing.files = std::move(selection.files);
-  for (proto::InputFile& file : listing.files) {
-    listing.total_bytes += file.size_bytes();
-    file.clear_device_id();
-  }
-  RS_RETURN_IF_ERROR(check_list_size(listing));
-  RefusalList refusals = selection.omissions;
-  refusals.add_list(selection.refusals);
-  // Any other refusal changes the count. The job counts the records of compressed files.
-  if (!request.prepare() && refusals.get_count() == 0 &&
-      std::ranges::none_of(listing.files, proto::is_compressed)) {
-    check_record_count(request, listing, refusals);
-  }
-  listing.refusal = refusals.get_status();
-  return listing;
+  RS_ASSIGN_OR_RETURN(const proto::RecordFormat format,
+                      resolve_text_format(request, selection, context.known_format));
+  proto::JobRequest resolved_request = request;
+  proto::set_record_format(format, resolved_request);
+  return check_selection(resolved_request, std::move(selection));
 }
 
 Result<InputListing> list_inputs(const proto::JobRequest& request) {

@@ -21,6 +21,7 @@ struct InputListing {
   proto::Provenance provenance;
   std::vector<std::string> sorted_urls;  // Of the files that the context's filter removed.
   std::set<std::string> columns;         // Those of the earlier outputs in the input that have any.
+  proto::RecordFormat format;            // For text, see resolve_text_format.
   // Why no new job may read `files`: kInvalidArgument, with each offending file and its cause.
   Status refusal;
   bool is_complete = true;  // False if a refused name, such as a broken link, may hide more files.

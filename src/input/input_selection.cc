@@ -270,7 +270,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
   InputSelection selection;
   RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
   RS_RETURN_IF_ERROR(apply_checksum_files(request, selection, context.stop_token));
-  check_description_files(selection);
+  check_description_files(request, selection);
   RS_RETURN_IF_ERROR(check_uncovered_directories(*context.job, selection.files));
   refuse_possible_prefixes(selection);
   RS_RETURN_IF_ERROR(refuse_deleted_markers(request.input_options(), selection));

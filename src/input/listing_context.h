@@ -28,8 +28,9 @@ struct ListingContext {
   // The job whose input is listed again, if any.
   const proto::JobRecord* job = &proto::JobRecord::default_instance();
   const storage::ListingCacheGuard* cache_guard = nullptr;
-  FileFilter filter_files;               // May be empty.
-  ExpansionResolver resolve_expansions;  // Likewise.
+  const proto::TextFormat* known_format = nullptr;  // See resolve_text_format.
+  FileFilter filter_files;                          // May be empty.
+  ExpansionResolver resolve_expansions;             // Likewise.
 };
 
 }  // namespace rangesort::input

@@ -98,14 +98,16 @@ Status check_first_block(const proto::InputFile& file, const RecordFormat& forma
 
 }  // namespace
 
-Status check_signature(const proto::InputFile& file, std::string_view head) {
+Status check_signature(const proto::InputFile& file, std::string_view head,
+                       std::string_view expected_content) {
   const std::optional<std::string_view> format = identify_format(head);
   if (!format || file.is_included() || !file.sorted_output_url().empty()) return absl::OkStatus();
   return make_malformed_error(
       file,
-      fmt::format("offset_bytes=0: the {} is {}, not fixed-width records; {}decompress or "
+      fmt::format("offset_bytes=0: the {} is {}, not {}; {}decompress or "
                   "convert it, skip it with --exclude, or accept it with --include",
                   proto::is_compressed(file) ? "decompressed content" : "file", *format,
+                  expected_content,
                   proto::is_compressed(file) ? "" : "name gzip data *.gz and zstd data *.zst, "));
 }
 
@@ -127,7 +129,7 @@ Status FramingChecker::check_records(std::string_view records) {
 Status FramingChecker::inspect_first_block(std::string_view records) {
   const bool is_automatic = format_.terminator == proto::TERMINATOR_AUTO;
   // The records of an output were framed by its own job, and any of them may come first.
-  if (!file_.sorted_output_url().empty()) {
+  if (!file_.sorted_output_url().empty() || format_.is_text) {
     if (is_automatic) format_.terminator = proto::TERMINATOR_NONE;
     return absl::OkStatus();
   }

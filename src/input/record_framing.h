@@ -15,7 +15,10 @@ namespace rangesort::input {
 struct RecordFormat {
   uint32_t record_size = 0;
   proto::RecordTerminator terminator = proto::TERMINATOR_AUTO;
+  bool is_text = false;  // The records are its bytes, and only unwritten ones are an error.
 };
+
+inline constexpr RecordFormat kTextBytes = {1, proto::TERMINATOR_NONE, true};
 
 // Checks consecutive records of one file. Errors are kInvalidArgument with the path, the offset and
 // the likely cause, or those of the occasional read of the file's start.
@@ -47,7 +50,8 @@ class FramingChecker {
 };
 
 // Refuses a file whose content, header included, starts with a `head` that identify_format knows.
-Status check_signature(const proto::InputFile& file, std::string_view head);
+Status check_signature(const proto::InputFile& file, std::string_view head,
+                       std::string_view expected_content = "fixed-width records");
 
 // Reads the header of `file`, if it has one, and checks its signature.
 Status check_header_signature(const proto::InputFile& file);

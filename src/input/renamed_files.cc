@@ -7,6 +7,7 @@
 #include "input/file_digest.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 
 namespace rangesort::input {
@@ -41,9 +42,9 @@ Status remove_renamed_files(const proto::JobRecord& job,
     candidate.set_version(late.mapped()->version());
     compared_bytes += file.size_bytes();
   }
-  const uint32_t record_size = job.request().record_size();
+  const proto::RecordFormat format = proto::make_record_format(job.request());
   RS_ASSIGN_OR_RETURN(const auto contents,
-                      digest_files(candidates, record_size, compared_bytes + record_size, {}));
+                      digest_files(candidates, format, compared_bytes + format.record_size(), {}));
   absl::flat_hash_set<std::string_view> renamed_urls;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const proto::InputFile& file = candidates[index];

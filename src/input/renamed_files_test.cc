@@ -19,8 +19,10 @@ TEST(RenamedFilesTest, RenamedFileOfOver4GiBIsNotLate) {
   const std::string old_path = directory.write_file("a.dat", make_test_records(10)).url();
   std::filesystem::resize_file(old_path, kSizeBytes);  // The file is sparse.
   proto::InputFile file = storage::pin_file(old_path).value();
+  proto::RecordFormat format;
+  format.set_record_size(kRecordSize);
   *file.mutable_digest() =
-      digest_files({&file, 1}, kRecordSize, kSizeBytes, {}).value().front().value().digest();
+      digest_files({&file, 1}, format, kSizeBytes, {}).value().front().value().digest();
   proto::JobRecord job;
   job.mutable_request()->set_record_size(kRecordSize);
   *job.mutable_packed_inputs() = proto::pack_input_set({file}).packed_inputs();

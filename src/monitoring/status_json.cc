@@ -90,6 +90,10 @@ void to_json(Json& json, const JobStatus& status) {
       {"cleaned_up", status.cleaned_up()},
       {"next_steps", monitoring::list_next_steps(status)},
   };
+  if (status.has_record_count()) {
+    json["record_count"] = status.record_count();
+    json["rejected_record_count"] = status.rejected_record_count();
+  }
 }
 
 void to_json(Json& json, const WorkerStatus& status) {

@@ -4,6 +4,7 @@
 
 #include "base/fault_injection.h"
 #include "base/sizes.h"
+#include "proto/record_sizes.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -17,17 +18,20 @@ constexpr uint64_t kMaxLoggedBytesPerRange = 256 * kKiB;
 
 }  // namespace
 
-uint64_t get_checksum_bytes(const proto::JobRecord& job, const proto::RangeFile& file) {
-  return kBlockChecksumBytes *
-         divide_rounding_up(file.record_count(),
-                            get_block_record_count(job.request().record_size()));
+uint64_t get_checksum_bytes(const proto::RangeFile& file, uint32_t record_size) {
+  return (file.has_block_index() ? kBlockEntryBytes : kBlockChecksumBytes) *
+         divide_rounding_up(proto::get_record_bytes(file, record_size),
+                            get_block_bytes(record_size));
 }
 
 Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hasher,
-                             uint32_t range_count, proto::RangeFile& file) {
+                             uint32_t range_count, proto::RangeFile& file,
+                             const BlockIndexBuilder* index) {
   RS_CHECK(range_count > 0);
   file.set_block_digest(hasher.compute_digest());
   std::string checksums = hasher.serialize_checksums();
+  file.set_has_block_index(index != nullptr);
+  if (index != nullptr) checksums = index->serialize_entries(checksums);
   if (checksums.size() <= std::min(kMaxLoggedBytesPerRange, kMaxLoggedBytesPerJob / range_count) &&
       inject_fault("reduce.inline_checksums", file.url()).ok()) {
     file.set_block_checksums(std::move(checksums));
@@ -47,7 +51,8 @@ Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hashe
 Status verify_staged_checksums(storage::Storage& storage, const proto::RangeFile& file,
                                uint64_t size_bytes) {
   const std::string& url = file.block_checksums_url();
-  RS_ASSIGN_OR_RETURN(const std::string checksums, storage.read_file(url, size_bytes));
+  RS_ASSIGN_OR_RETURN(std::string checksums, storage.read_file(url, size_bytes));
+  if (file.has_block_index()) checksums = extract_block_checksums(checksums);
   if (matches_block_digest(checksums, file.block_digest())) return absl::OkStatus();
   return make_path_error(StatusCode::kDataLoss, url, "the block checksums in file={} are corrupt",
                          url);
@@ -70,7 +75,8 @@ void add_checksum_files(storage::OutputStorage& storage, const proto::JobRecord&
       manifest.checksum_files.emplace_back();
     }
     ++manifest.checksum_files.back().range_count;
-    manifest.checksum_files.back().size_bytes += get_checksum_bytes(job, range_files.at(index));
+    manifest.checksum_files.back().size_bytes +=
+        get_checksum_bytes(range_files.at(index), manifest.record_size);
     manifest.ranges[index].block_digest = range_files.at(index).block_digest();
     manifest.block_record_count = get_block_record_count(manifest.record_size);
   }

@@ -18,6 +18,9 @@ inline std::vector<std::string> list_file_urls(const std::string& output_url,
   for (const ChecksumFile& file : manifest.checksum_files) {
     urls.push_back(storage::join_url(output_url, file.path));
   }
+  if (manifest.rejected.record_count > 0) {
+    urls.push_back(storage::join_url(output_url, manifest.rejected.path));
+  }
   return urls;
 }
 

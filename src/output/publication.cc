@@ -10,6 +10,7 @@
 #include "output/input_list.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
+#include "output/rejected_records.h"
 #include "proto/file_lists.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
@@ -44,6 +45,33 @@ std::optional<DatasetMembership> describe_membership(const proto::JobRequest& re
                            binding.partition(), binding.supersedes_outputs()};
 }
 
+// The input is the output and the rejected records, in size or count, and for text in checksum.
+Status check_input_totals(const proto::JobRecord& job, const Manifest& manifest) {
+  uint64_t input_bytes = 0;
+  proto::ContentDigest total;
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    input_bytes += file.size_bytes();
+    total.set_record_count(total.record_count() + file.digest().record_count());
+    total.set_checksum(total.checksum() + file.digest().checksum());
+  }
+  if (!manifest.text) {
+    if (manifest.record_count * manifest.record_size == input_bytes) return {};
+    return make_error(StatusCode::kDataLoss,
+                      "record_count={} of the accepted files does not match input_bytes={}",
+                      manifest.record_count, input_bytes);
+  }
+  if (manifest.record_count == total.record_count() && manifest.checksum == total.checksum() &&
+      manifest.rejected.record_count == job.record_counts().rejected_count()) {
+    return {};
+  }
+  return make_error(StatusCode::kDataLoss,
+                    "the output has record_count={} checksum={:016x} rejected_count={}, but the "
+                    "input files have record_count={} checksum={:016x} rejected_count={}",
+                    manifest.record_count, manifest.checksum, manifest.rejected.record_count,
+                    total.record_count(), total.checksum(), job.record_counts().rejected_count());
+}
+
 }  // namespace
 
 Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& storage,
@@ -65,6 +93,9 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                     .input_urls = {request.input_urls().begin(), request.input_urls().end()},
                     .compression = request.compression(),
                     .dataset = describe_membership(request)};
+  if (request.has_text_format()) {
+    RS_ASSIGN_OR_RETURN(manifest.text, text::read_schema(request.text_format(), request.key()));
+  }
 
   const size_t range_count = job.accepted_files().size();
   for (uint32_t index = 0; index < range_count; ++index) {
@@ -72,12 +103,13 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
       return make_error(StatusCode::kDataLoss, "range_index={} has no accepted file", index);
     }
     const proto::RangeFile& file = job.accepted_files().at(index);
-    const std::string path =
-        storage.get_published_path(request.output_url(), file.url(),
-                                   format_range_name(index, range_count, request.compression()));
+    const std::string path = storage.get_published_path(
+        request.output_url(), file.url(),
+        format_range_name(index, range_count, request.compression(), request.text_format().kind()));
     manifest.ranges.push_back({path, file.record_count(),
                                proto::get_range_file_bytes(request, file), file.checksum(),
                                file.first_key(), file.last_key()});
+    if (manifest.text) manifest.ranges.back().content_bytes = file.size_bytes();
     manifest.record_count += file.record_count();
     manifest.checksum += file.checksum();
     publication.data_files.push_back({file.url(), path, file.version()});
@@ -111,15 +143,9 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
       request.output_url(), storage::join_url(job.staging_url(), staged_name), kInputListName);
   publication.metadata_files.push_back({manifest.input_list_path, std::move(input_list)});
   add_checksum_files(storage, job, manifest, publication);
+  add_rejected_records(storage, job, manifest, publication);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
-  uint64_t input_bytes = 0;
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) input_bytes += file.size_bytes();
-  if (manifest.record_count * manifest.record_size != input_bytes) {
-    return make_error(StatusCode::kDataLoss,
-                      "record_count={} of the accepted files does not match input_bytes={}",
-                      manifest.record_count, input_bytes);
-  }
+  RS_RETURN_IF_ERROR(check_input_totals(job, manifest));
   publication.manifest = {std::string(kManifestName), serialize_manifest(manifest)};
   if (publication.manifest.content.size() > kMaxDocumentBytes) {
     return make_error(StatusCode::kInvalidArgument,
@@ -200,6 +226,11 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   }
   request.set_key(manifest->key);
   request.set_record_size(manifest->record_size);
+  if (manifest->text) {
+    *request.mutable_text_format() = text::convert_to_message(*manifest->text);
+    job.mutable_record_counts()->set_record_count(manifest->record_count);
+    job.mutable_record_counts()->set_rejected_count(manifest->rejected.record_count);
+  }
   request.set_columns(manifest->columns);
   request.set_stable(manifest->stable);
   request.set_compression(manifest->compression);
@@ -208,6 +239,7 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
     proto::RangeFile& file = (*job.mutable_accepted_files())[index];
     file.set_url(storage::join_url(output_url, range.path));
     file.set_record_count(range.record_count);
+    file.set_size_bytes(range.content_bytes);
     file.set_stored_bytes(range.size_bytes);
     file.set_checksum(range.checksum);
     file.set_first_key(range.first_key);

@@ -8,6 +8,7 @@
 #include "base/file_version.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
+#include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
 #include "provenance/source_matching.h"
 #include "storage/extents.h"
@@ -132,7 +133,8 @@ std::optional<std::string> get_range_output_url(std::string_view url) {
   constexpr std::string_view kPrefix = "part-";
   constexpr size_t kMinDigitCount = 5;
   const std::string_view name = url.substr(url.rfind('/') + 1);
-  if (!name.starts_with(kPrefix) || name.find(".dat") == std::string_view::npos ||
+  const auto is_in_name = [&](std::string_view text) { return name.find(text) != name.npos; };
+  if (!name.starts_with(kPrefix) || std::ranges::none_of(proto::kOutputExtensions, is_in_name) ||
       name.find_first_not_of("0123456789", kPrefix.size()) < kPrefix.size() + kMinDigitCount) {
     return std::nullopt;
   }

@@ -10,6 +10,7 @@
 #include "partition/boundary_placement.h"
 #include "partition/cut_memory.h"
 #include "partition/planner.h"
+#include "partition/text_memory.h"
 #include "partition/value_bounds.h"
 #include "proto/input_file.h"
 #include "sort/cut_message.h"
@@ -86,13 +87,15 @@ std::vector<uint64_t> choose_boundary_ranks(const SortedSample& sample, size_t r
 
 }  // namespace
 
-KeySample::KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout,
+KeySample::KeySample(const proto::JobRecord& job, const sort::RecordFormat& format,
                      uint32_t min_task_count)
-    : job_(job), layout_(layout), inputs_(job) {
+    : job_(job), layout_(get_sampled_layout(format)), inputs_(job) {
+  const sort::RecordLayout& layout = layout_;
   const proto::Plan& plan = job.plan();
   const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
   if (partition_count <= 1) return;
   const uint64_t record_count = plan.input_bytes() / layout.get_record_size();
+  if (record_count == 0) return;
   const uint64_t sample_count = choose_sample_count(partition_count, record_count, layout);
   // A task's records must fit in half a slot. Its splits may be twice as large as the mean.
   const uint64_t max_count_per_task = std::min(plan.slot_bytes() / 2 / layout.get_record_size(),
@@ -210,6 +213,10 @@ proto::Partitioning KeySample::choose_partitioning() const {
     if (!add_cut(end)) add_edges(end, value_size);
   }
 
+  if (job_.request().has_text_format()) {
+    // A key precedes its padded form.
+    for (sort::Cut& cut : cuts) cut.key.resize(cut.key.find_last_not_of('\0') + 1);
+  }
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
   const uint64_t hint_count =

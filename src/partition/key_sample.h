@@ -6,16 +6,16 @@
 
 #include "partition/splits.h"
 #include "proto/state.pb.h"
-#include "sort/record_layout.h"
+#include "sort/record_format.h"
 
 namespace rangesort::partition {
 
 // Chooses the records that sample tasks read, collects their keys, and chooses the cuts at which
-// maps end their blocks. All constructor arguments must outlive this object; `job` has a plan.
+// maps end their blocks. `job` has a plan, and must outlive this object.
 class KeySample {
  public:
   // Makes at least `min_task_count` tasks, if there are that many splits.
-  KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout, uint32_t min_task_count);
+  KeySample(const proto::JobRecord& job, const sort::RecordFormat& format, uint32_t min_task_count);
 
   uint32_t get_task_count() const { return task_count_; }
   // They depend only on the plan and the splits.
@@ -32,7 +32,7 @@ class KeySample {
   void append_split_extents(uint32_t split_index, Extents& extents) const;
 
   const proto::JobRecord& job_;
-  const sort::RecordLayout& layout_;
+  const sort::RecordLayout layout_;
   const proto::PinnedInputs inputs_;
   uint32_t task_count_ = 0;
   double sampled_fraction_ = 0;

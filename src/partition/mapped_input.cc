@@ -1,5 +1,7 @@
 #include "partition/mapped_input.h"
 
+#include <algorithm>
+
 #include "partition/identity_hash.h"
 #include "partition/splits.h"
 #include "proto/input_file.h"
@@ -26,6 +28,7 @@ void visit_mapped_files(const proto::JobRecord& job,
   proto::MappedSplit::Content total;  // Of the parts of one file so far.
   bool is_complete = true;
   bool is_contiguous = true;
+  uint64_t text_end_offset = 0;  // Of the previous part's records. Always 0 at fixed width.
   for (const proto::Split& split : job.splits()) {
     const auto result = job.mapped_splits().find(split.id());
     is_complete = (is_complete || split.offset_bytes() == 0) && result != job.mapped_splits().end();
@@ -47,9 +50,10 @@ void visit_mapped_files(const proto::JobRecord& job,
       } else if (content->size_bytes() > 0) {
         is_contiguous = is_contiguous && split.offset_bytes() == total.size_bytes();
         total.set_size_bytes(total.size_bytes() + content->size_bytes());
+        is_contiguous = is_contiguous && content->text_part().start_offset() == text_end_offset;
         provenance::append_digest(*total.mutable_digest(), content->digest());
       }
-      ++content;
+      text_end_offset = (content++)->text_part().end_offset();
       if (split.size_bytes() > 0 || !is_contiguous) continue;
       if (!proto::is_compressed(file) && total.size_bytes() != file.size_bytes()) continue;
       file.set_size_bytes(total.size_bytes());
@@ -69,7 +73,8 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
   for (const proto::Split& split : job.splits()) {
     for (const proto::RunSummary& run : job.mapped_splits().at(split.id()).runs()) {
       runs.names.push_back(run.name());
-      runs.record_count += run.record_count();
+      runs.unit_count += job.request().has_text_format() ? run.row_bytes() : run.record_count();
+      runs.max_row_bytes = std::max(runs.max_row_bytes, run.max_row_bytes());
       hash.add_values({run.name()});
     }
   }

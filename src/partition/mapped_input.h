@@ -24,7 +24,8 @@ void visit_mapped_files(const proto::JobRecord& job,
 // The runs in input order, which breaks ties between equal keys.
 struct RankedRuns {
   std::vector<uint64_t> names;  // By run id.
-  uint64_t record_count = 0;
+  uint64_t unit_count = 0;
+  uint64_t max_row_bytes = 0;
   uint64_t seal_hash = 0;  // Equal hashes give equal range files for equal ranges.
 };
 

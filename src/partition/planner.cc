@@ -10,8 +10,10 @@
 #include "base/zstd_limits.h"
 #include "partition/rebalancer.h"
 #include "partition/splits.h"
+#include "partition/text_memory.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "sort/row_sorter.h"
 
 namespace rangesort::partition {
 namespace {
@@ -74,6 +76,9 @@ constexpr uint64_t kMinSamplesPerPart = 40;
 constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
 constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 
+// Until the seal, the rows of text are taken to be this much larger than its records.
+constexpr double kRowBytesPerTextByte = 1.4;
+
 // What runs one kind of task.
 struct Parallelism {
   uint64_t slot_count = 0;
@@ -89,6 +94,21 @@ struct ClusterCapacity {
   Parallelism maps;
   Parallelism reduces;
 };
+
+// The sizes of a job's records. In the rest of this file, a record is a unit of the format.
+struct RecordTotals {
+  uint64_t record_count = 0;
+  uint64_t input_bytes = 0;
+  uint64_t run_count = 0;
+  uint64_t stored_bytes = 0;  // Of the runs, or 0 if it is unknown.
+  uint64_t max_row_bytes = 0;
+};
+
+// Returns the units of input that a map sorts at once.
+uint64_t get_chunk_units(uint64_t memory_bytes, const sort::RecordFormat& format) {
+  return format.has_rows() ? get_text_chunk_bytes(memory_bytes)
+                           : get_chunk_capacity(memory_bytes, format.get_unit_size());
+}
 
 uint64_t find_median(std::vector<WorkerCapacity> workers,
                      const std::function<uint64_t(const WorkerCapacity&)>& get_value) {
@@ -176,26 +196,28 @@ uint64_t choose_task_count(uint64_t required_count, uint64_t input_bytes,
 
 // Returns a count that leaves each window four standard errors of the sample below its capacity.
 uint64_t choose_window_count(uint64_t record_count, uint64_t window_capacity,
-                             const sort::RecordLayout& layout) {
+                             const sort::RecordFormat& format) {
   const uint64_t min_count = divide_rounding_up(record_count, window_capacity);
   if (min_count <= 1) return 1;
+  const sort::RecordLayout layout = get_sampled_layout(format);
+  const uint64_t sampled_count = record_count * format.get_unit_size() / layout.get_record_size();
   const double samples_per_window =
-      static_cast<double>(choose_sample_count(min_count, record_count, layout)) / min_count;
+      static_cast<double>(choose_sample_count(min_count, sampled_count, layout)) / min_count;
   const double margin = std::clamp(4 / std::sqrt(samples_per_window), 0.1, 0.6);
   return static_cast<uint64_t>(std::ceil((1 + margin) * record_count / window_capacity));
 }
 
 // Returns the number of memory loads that a map merges into one run.
-uint64_t choose_merge_fan_in(uint64_t record_count, const sort::RecordLayout& layout,
+uint64_t choose_merge_fan_in(uint64_t record_count, const sort::RecordFormat& format,
                              uint64_t slot_bytes, uint64_t sort_bytes, bool force_map_merge) {
-  const uint32_t record_size = layout.get_record_size();
+  const uint32_t record_size = format.get_unit_size();
   const uint64_t chunk_count =
-      divide_rounding_up(record_count, get_chunk_capacity(sort_bytes, record_size));
+      divide_rounding_up(record_count, get_chunk_units(sort_bytes, format));
   const uint64_t window_count = choose_window_count(
-      record_count, get_window_capacity(slot_bytes, record_size, layout.get_key_size(), 0), layout);
+      record_count, get_window_capacity(slot_bytes, record_size, format.get_key_size(), 0), format);
   const uint64_t slice_bytes =
       std::max<uint64_t>(record_count * record_size / chunk_count / window_count, 1);
-  const uint64_t max_run_count = slot_bytes / 8 / (kMergeBytesPerRun + layout.get_key_size());
+  const uint64_t max_run_count = slot_bytes / 8 / (kMergeBytesPerRun + format.get_key_size());
   uint64_t fan_in = divide_rounding_up(chunk_count, max_run_count);
   if (slice_bytes < kMinSliceBytes) fan_in = std::max(fan_in, kPreferredSliceBytes / slice_bytes);
   if (force_map_merge) fan_in = chunk_count;
@@ -203,21 +225,20 @@ uint64_t choose_merge_fan_in(uint64_t record_count, const sort::RecordLayout& la
 }
 
 // Sets `merge_fan_in` to the number of memory loads in the largest run.
-SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLayout& layout,
+SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordFormat& format,
                               const ClusterCapacity& cluster, uint64_t record_count,
                               bool force_map_merge, uint32_t& merge_fan_in) {
-  const uint32_t record_size = layout.get_record_size();
+  const uint32_t record_size = format.get_unit_size();
   const uint64_t compressed_sort_bytes =
       cluster.slot_bytes - proto::get_decompression_bytes(cluster.slot_bytes);
   const uint64_t sort_bytes = job.is_size_estimated() ? compressed_sort_bytes : cluster.slot_bytes;
   const uint64_t fan_in =
-      choose_merge_fan_in(record_count, layout, cluster.slot_bytes, sort_bytes, force_map_merge);
+      choose_merge_fan_in(record_count, format, cluster.slot_bytes, sort_bytes, force_map_merge);
   const uint64_t max_run_bytes =
       std::max(std::max(cluster.scratch_bytes, kMinTaskBytes) / kMinRunsPerScratch,
                job.input_bytes() / cluster.worker_count / kMaxRunsPerScratch);
   const auto get_run_record_count = [&](uint64_t memory_bytes) {
-    return std::min(fan_in * get_chunk_capacity(memory_bytes, record_size),
-                    max_run_bytes / record_size);
+    return std::min(fan_in * get_chunk_units(memory_bytes, format), max_run_bytes / record_size);
   };
   const uint64_t unplanned_bytes = std::max<uint64_t>(sum_unplanned_bytes(job), record_size);
   const uint64_t required_count =
@@ -226,7 +247,7 @@ SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLay
   const uint64_t target_bytes = divide_rounding_up(
       unplanned_bytes, choose_task_count(required_count, unplanned_bytes, cluster.maps));
   merge_fan_in = std::min(fan_in, divide_rounding_up(divide_rounding_up(target_bytes, record_size),
-                                                     get_chunk_capacity(sort_bytes, record_size)));
+                                                     get_chunk_units(sort_bytes, format)));
   return {target_bytes, get_run_record_count(cluster.slot_bytes),
           get_run_record_count(compressed_sort_bytes)};
 }
@@ -255,10 +276,11 @@ uint64_t choose_range_divisor(uint64_t range_count, uint64_t record_count, uint3
 }
 
 // `preferred_count` is 0 if there is no preference.
-Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t record_count,
+Result<uint64_t> choose_range_count(const proto::JobRequest& request, const RecordTotals& totals,
                                     uint64_t window_count, uint64_t window_capacity,
                                     const ClusterCapacity& cluster, uint64_t preferred_count) {
-  const uint64_t input_bytes = record_count * request.record_size();
+  const uint64_t record_count = totals.record_count;
+  const uint64_t input_bytes = totals.input_bytes;
   uint64_t requested_count = request.range_count();
   if (request.range_size_bytes() != 0) {
     requested_count = (input_bytes - 1) / request.range_size_bytes() + 1;
@@ -297,25 +319,33 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t r
   return range_count;
 }
 
-// `stored_bytes` is the size of the runs, or 0 if it is unknown.
-Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::RecordLayout& layout,
-                                const ClusterCapacity& cluster, uint64_t record_count,
-                                uint64_t run_count, uint64_t stored_bytes,
+bool can_merge_rows(uint64_t max_row_bytes, uint64_t slot_bytes, uint64_t window_capacity) {
+  return max_row_bytes <= std::min(sort::get_max_row_bytes(slot_bytes), window_capacity / 2);
+}
+
+Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::RecordFormat& format,
+                                const ClusterCapacity& cluster, const RecordTotals& totals,
                                 uint64_t preferred_range_count) {
-  const uint32_t record_size = layout.get_record_size();
-  const uint64_t input_bytes = record_count * record_size;
+  const auto [record_count, input_bytes, run_count, stored_bytes, max_row_bytes] = totals;
+  const uint32_t record_size = format.get_unit_size();
   uint64_t window_capacity =
-      get_window_capacity(cluster.slot_bytes, record_size, layout.get_key_size(), run_count);
+      get_window_capacity(cluster.slot_bytes, record_size, format.get_key_size(), run_count);
   if (window_capacity * record_size < cluster.slot_bytes / 2) {
     return make_error(StatusCode::kInvalidArgument,
                       "input_bytes={} needs run_count={}, more than worker memory={} can merge: "
                       "raise --memory or lower --threads",
                       input_bytes, run_count, cluster.min_memory_bytes);
   }
-  uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
+  if (!can_merge_rows(max_row_bytes, cluster.slot_bytes, window_capacity)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "a record and its key have row_bytes={}, more than worker memory={} can "
+                      "merge: raise --memory or lower --threads",
+                      max_row_bytes, cluster.min_memory_bytes);
+  }
+  uint64_t window_count = choose_window_count(record_count, window_capacity, format);
   RS_ASSIGN_OR_RETURN(uint64_t range_count,
-                      choose_range_count(request, record_count, window_count, window_capacity,
-                                         cluster, preferred_range_count));
+                      choose_range_count(request, totals, window_count, window_capacity, cluster,
+                                         preferred_range_count));
   if (request.range_count() == 0 && request.range_size_bytes() == 0) {
     range_count *=
         choose_range_divisor(range_count, record_count, record_size, stored_bytes, window_capacity);
@@ -324,11 +354,12 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
     window_count = range_count;
   } else {
     // The other half of a reducer's memory holds further windows of the range, as stored.
-    window_capacity = divide_rounding_up(window_capacity, 2);
-    window_count = choose_window_count(record_count, window_capacity, layout);
+    window_capacity = std::max(divide_rounding_up(window_capacity, 2), 2 * max_row_bytes);
+    window_count = choose_window_count(record_count, window_capacity, format);
   }
   proto::Plan plan;
   plan.set_input_bytes(input_bytes);
+  plan.set_max_row_bytes(max_row_bytes);
   plan.set_slot_bytes(cluster.slot_bytes);
   plan.set_output_buffer_bytes(cluster.output_buffer_bytes);
   plan.set_min_worker_memory_bytes(
@@ -384,24 +415,25 @@ uint64_t sum_plausible_bytes(const proto::JobRecord& job) {
 }
 
 // Plans as if the input had `input_bytes`.
-Result<proto::PlanChange> plan_input(const proto::JobRecord& job, const sort::RecordLayout& layout,
+Result<proto::PlanChange> plan_input(const proto::JobRecord& job, const sort::RecordFormat& format,
                                      const std::vector<WorkerCapacity>& workers,
                                      bool force_map_merge, uint64_t input_bytes) {
   proto::PlanChange change;
-  const uint64_t record_count = std::max<uint64_t>(input_bytes / layout.get_record_size(), 1);
+  const uint64_t record_count = std::max<uint64_t>(input_bytes / format.get_unit_size(), 1);
   const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
   uint32_t merge_fan_in = 0;
   std::vector<proto::Split> splits = plan_splits(
-      job, choose_split_sizes(job, layout, cluster, record_count, force_map_merge, merge_fan_in));
+      job, choose_split_sizes(job, format, cluster, record_count, force_map_merge, merge_fan_in));
   change.mutable_added_splits()->Add(splits.begin(), splits.end());
   if (keeps_plan(job)) return change;
   splits.insert(splits.end(), job.splits().begin(), job.splits().end());
   const double input_fraction =
       input_bytes < job.input_bytes() ? 1.0 * input_bytes / job.input_bytes() : 1;
-  const uint64_t run_count = estimate_run_count(job, splits, input_fraction);
-  RS_ASSIGN_OR_RETURN(*change.mutable_plan(),
-                      create_plan(job.request(), layout, cluster, record_count, run_count,
-                                  /*stored_bytes=*/0, /*preferred_range_count=*/0));
+  const RecordTotals totals = {
+      format.has_rows() ? static_cast<uint64_t>(kRowBytesPerTextByte * record_count) : record_count,
+      record_count * format.get_unit_size(), estimate_run_count(job, splits, input_fraction)};
+  RS_ASSIGN_OR_RETURN(*change.mutable_plan(), create_plan(job.request(), format, cluster, totals,
+                                                          /*preferred_range_count=*/0));
   change.mutable_plan()->set_merge_fan_in(merge_fan_in);
   return change;
 }
@@ -420,7 +452,7 @@ uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
                    record_count});
 }
 
-Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::RecordLayout& layout,
+Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::RecordFormat& format,
                                    const std::vector<WorkerCapacity>& workers,
                                    bool force_map_merge) {
   proto::PlanChange change;
@@ -429,30 +461,32 @@ Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::Reco
     return change;
   }
   Result<proto::PlanChange> planned =
-      plan_input(job, layout, workers, force_map_merge, job.input_bytes());
+      plan_input(job, format, workers, force_map_merge, job.input_bytes());
   if (planned.ok() || !job.is_size_estimated()) return planned;
   // The seal completes the plan for the measured size.
-  return plan_input(job, layout, workers, force_map_merge, sum_plausible_bytes(job));
+  return plan_input(job, format, workers, force_map_merge, sum_plausible_bytes(job));
 }
 
-Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
+Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordFormat& format,
                                   const std::vector<WorkerCapacity>& workers, uint64_t record_count,
-                                  uint64_t run_count) {
+                                  uint64_t run_count, uint64_t max_row_bytes) {
   if (record_count == 0) return proto::Plan();
+  const uint64_t input_bytes =
+      format.has_rows() ? job.input_bytes() : record_count * format.get_unit_size();
   const proto::Plan& planned = job.plan();
-  const auto [min_bytes, max_bytes] =
-      std::minmax({record_count * layout.get_record_size(), planned.input_bytes()});
+  const auto [min_bytes, max_bytes] = std::minmax({input_bytes, planned.input_bytes()});
   const bool keeps_ranges = max_bytes <= kMaxRangeSizeFactor * min_bytes;
   RS_ASSIGN_OR_RETURN(
       proto::Plan plan,
-      create_plan(job.request(), layout, get_capacity(job, workers, true), record_count, run_count,
-                  job.shuffle_bytes(), keeps_ranges ? planned.range_count() : 0));
+      create_plan(job.request(), format, get_capacity(job, workers, true),
+                  {record_count, input_bytes, run_count, job.shuffle_bytes(), max_row_bytes},
+                  keeps_ranges ? planned.range_count() : 0));
   plan.set_merge_fan_in(planned.merge_fan_in());
   return plan;
 }
 
 std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
-                                           const sort::RecordLayout& layout, uint64_t arena_bytes,
+                                           const sort::RecordFormat& format, uint64_t arena_bytes,
                                            uint64_t run_count) {
   const proto::JobRequest& request = job.request();
   const TaskMemory memory = compute_task_memory(arena_bytes, 1, request.compression());
@@ -462,8 +496,11 @@ std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
   plan.set_min_worker_memory_bytes(
       find_min_worker_memory(plan.slot_bytes() + plan.output_buffer_bytes()));
   plan.set_window_capacity(std::min(plan.window_capacity(),
-                                    get_window_capacity(plan.slot_bytes(), layout.get_record_size(),
-                                                        layout.get_key_size(), run_count)));
+                                    get_window_capacity(plan.slot_bytes(), format.get_unit_size(),
+                                                        format.get_key_size(), run_count)));
+  if (!can_merge_rows(plan.max_row_bytes(), plan.slot_bytes(), plan.window_capacity())) {
+    return std::nullopt;
+  }
   for (const proto::Range& range : job.ranges()) {
     uint64_t record_count = range.max_count_error();
     for (const proto::Window& window : range.windows()) {
@@ -472,7 +509,7 @@ std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
       record_count += window.unit_count();
     }
     if (is_s3_url(request.output_url()) &&
-        record_count * layout.get_record_size() >
+        record_count * format.get_unit_size() >
             get_max_s3_range_bytes(request.compression(), plan.output_buffer_bytes())) {
       return std::nullopt;
     }

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 #include "proto/state.pb.h"
-#include "sort/record_layout.h"
+#include "sort/record_format.h"
 
 namespace rangesort::partition {
 
@@ -24,20 +24,20 @@ struct WorkerCapacity {
 // input. Returns kInvalidArgument if the job cannot run in the workers' memory. Tasks are sized for
 // the smallest equal share of an arena that is at least half of the median.
 // Requires: `workers` is nonempty, unless the job's files are empty.
-Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::RecordLayout& layout,
+Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::RecordFormat& format,
                                    const std::vector<WorkerCapacity>& workers,
                                    bool force_map_merge = false);
 
 // Returns the job's plan, with the ranges and windows that suit what its maps have found.
-// Requires: `workers` is nonempty, unless `record_count` is 0.
-Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
+// Requires: `workers` is nonempty, unless `record_count`, in units, is 0.
+Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::RecordFormat& format,
                                   const std::vector<WorkerCapacity>& workers, uint64_t record_count,
-                                  uint64_t run_count);
+                                  uint64_t run_count, uint64_t max_row_bytes = 0);
 
 // Returns a plan whose one task takes at most `arena_bytes`, if it can write all of the job's
 // ranges. Requires: the job is sealed with `run_count` runs.
 std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
-                                           const sort::RecordLayout& layout, uint64_t arena_bytes,
+                                           const sort::RecordFormat& format, uint64_t arena_bytes,
                                            uint64_t run_count);
 
 // Returns the size of a sample that divides `record_count` records into `part_count` parts.

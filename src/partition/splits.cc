@@ -29,16 +29,6 @@ void visit_unplanned_files(const proto::JobRecord& job,
   for (; index < job.packed_inputs().file_count(); ++index) visit(index);
 }
 
-void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs,
-                  proto::Split& split) {
-  IdentityHash hash(job.run_set_id());
-  for (uint32_t index = 0; index < split.file_count(); ++index) {
-    hash.add_bytes(inputs.get_file(split.first_file_index() + index).url());
-  }
-  split.set_id(hash.add_values({split.offset_bytes(), split.size_bytes(), split.run_record_count()})
-                   .get_hash());
-}
-
 class SplitPlanner {
  public:
   SplitPlanner(const proto::JobRecord& job, const SplitSizes& sizes)
@@ -52,10 +42,12 @@ class SplitPlanner {
     const uint64_t run_record_count =
         is_compressed ? sizes_.compressed_run_record_count : sizes_.raw_run_record_count;
     const uint64_t record_count = divide_rounding_up(size_bytes, record_size_);
+    // The parts of a compressed text file could not be proved without decompressing it.
+    const uint64_t frame_count = job_.request().has_text_format() ? 1 : file.frame_count();
     const uint64_t part_count =
         std::min({std::max(divide_rounding_up(record_count, run_record_count),
                            (size_bytes + sizes_.target_bytes / 2) / sizes_.target_bytes),
-                  record_count, is_compressed ? uint64_t{file.frame_count()} : UINT64_MAX});
+                  record_count, is_compressed ? frame_count : UINT64_MAX});
     if (part_count > 1) return add_parts(index, run_record_count, record_count, part_count);
     if (!can_extend_group(index, size_bytes, run_record_count)) {
       group_url_bytes_ = 0;
@@ -102,7 +94,9 @@ class SplitPlanner {
       split.set_run_record_count(run_record_count);
       // The last part reads to the end of the file, whatever was estimated.
       if (part + 1 < part_count) {
-        split.set_size_bytes((record_count + part) / part_count * record_size_);
+        // Maps run largest first, and a defect of text counts only once the earlier parts are read.
+        const uint64_t rank = job_.request().has_text_format() ? part_count - 1 - part : part;
+        split.set_size_bytes((record_count + rank) / part_count * record_size_);
       }
       offset_bytes += split.size_bytes();
     }
@@ -118,6 +112,17 @@ class SplitPlanner {
 };
 
 }  // namespace
+
+void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs,
+                  proto::Split& split) {
+  IdentityHash hash(job.run_set_id());
+  for (uint32_t index = 0; index < split.file_count(); ++index) {
+    hash.add_bytes(inputs.get_file(split.first_file_index() + index).url());
+  }
+  if (split.has_record_start_offset()) hash.add_values({split.record_start_offset()});
+  split.set_id(hash.add_values({split.offset_bytes(), split.size_bytes(), split.run_record_count()})
+                   .get_hash());
+}
 
 uint64_t estimate_file_bytes(const proto::InputFile& file) {
   return proto::is_compressed(file) ? std::max<uint64_t>(file.size_bytes(), 1) : file.size_bytes();
@@ -191,6 +196,7 @@ std::array<proto::Split, 2> halve_split(const proto::JobRecord& job,
     const uint32_t record_size = job.request().record_size();
     first.set_size_bytes(extents[0].size_bytes() / record_size / 2 * record_size);
     RS_CHECK(first.size_bytes() > 0);
+    second.clear_record_start_offset();
     second.set_offset_bytes(split.offset_bytes() + first.size_bytes());
     if (split.size_bytes() > 0) second.set_size_bytes(split.size_bytes() - first.size_bytes());
   }

@@ -13,6 +13,9 @@ namespace rangesort::partition {
 
 using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 
+void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs,
+                  proto::Split& split);
+
 // Returns the size of a file's records, or an estimate that is positive.
 uint64_t estimate_file_bytes(const proto::InputFile& file);
 

@@ -29,16 +29,16 @@ std::string add_removal_warning(const std::string& warning, const Provenance& pr
 std::optional<std::string> check_measured_count(const JobRequest& request, uint64_t record_count) {
   const std::string inputs = fmt::format("input={}{}", request.input_urls(0),
                                          request.input_urls_size() > 1 ? " and others" : "");
+  const std::string_view remark = request.has_text_format() ? "" : " after decompression";
   if (request.has_expected_record_count() && record_count != request.expected_record_count()) {
     return fmt::format(
-        "{}: record_count={} after decompression{} differs from --expect-records={}", inputs,
-        record_count,
+        "{}: record_count={}{}{} differs from --expect-records={}", inputs, record_count, remark,
         request.input_options().duplicate_files() == DUPLICATES_SKIP ? " and without copies" : "",
         request.expected_record_count());
   }
   if (record_count > 0 || request.allow_empty()) return std::nullopt;
-  return inputs +
-         ": has no records after decompression; pass --allow-empty to accept an empty dataset";
+  return fmt::format("{}: has no records{}; pass --allow-empty to accept an empty dataset", inputs,
+                     remark);
 }
 
 }  // namespace rangesort::proto

@@ -46,6 +46,8 @@ void set_input(const InputSet& input, JobRecord& job) {
     *job.mutable_provenance() = input.provenance();
   }
   job.set_stored_input_bytes(input.stored_bytes());
+  job.clear_record_counts();
+  if (input.has_record_counts()) *job.mutable_record_counts() = input.record_counts();
   set_input_size(input.size(), job);
 }
 
@@ -133,6 +135,8 @@ void apply_mapped_split(const MappedSplit& split, JobRecord& job) {
   stored.set_version_hash(split.version_hash());
   stored.set_stage_start_unix_ms(split.stage_start_unix_ms());
   stored.set_needs_second_read(split.needs_second_read());
+  stored.set_text_bytes(split.text_bytes());
+  stored.set_rejected_count(split.rejected_count());
   *stored.mutable_runs() = split.runs();
   stored.set_packed_contents(unpacked.SerializeAsString());
 }

@@ -15,6 +15,13 @@ inline RecordFormat make_record_format(const JobRequest& request) {
   return format;
 }
 
+inline void set_record_format(const RecordFormat& format, JobRequest& request) {
+  request.set_key(format.key());
+  request.set_record_size(format.record_size());
+  request.clear_text_format();
+  if (format.has_text_format()) *request.mutable_text_format() = format.text_format();
+}
+
 // Returns the size of the records of a RunSummary or a RangeFile, before any compression. Releases
 // up to 1.3 logged only the count, and had only records of fixed width.
 template <typename Summary>

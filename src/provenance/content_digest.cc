@@ -146,7 +146,44 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
   return checksum;
 }
 
+void TextDigester::add_record(uint64_t hash, uint64_t offset) {
+  const uint64_t count = digest_.record_count();
+  digest_.set_record_count(count + 1);
+  digest_.set_checksum(digest_.checksum() + hash);
+  add_rejected_record(hash, offset);
+  tail_hashes_[count % kTailRecordCount] = static_cast<uint32_t>(hash);
+  const uint64_t index =
+      starts_file_ && count < kHeadRecordCount ? count : std::max<uint64_t>(offset, count);
+  if (index<next_segment_start_&& static_cast<uint32_t>(hash)> max_sampled_hash_) return;
+  if (count == 0) digest_.set_first_record_checksum(hash);
+  const Segment segment = find_segment(index);
+  next_segment_start_ = segment.last_record_index + 1;
+  HashList& hashes = *digest_.mutable_segment_hashes();
+  hashes.Resize(static_cast<int>(segment.index + 1), UINT32_MAX);
+  max_sampled_hash_ = sample_hash(hash, *hashes.rbegin(), *digest_.mutable_sketch());
+}
+
+void TextDigester::add_rejected_record(uint64_t hash, uint64_t offset) {
+  digest_.set_ordered_checksum(digest_.ordered_checksum() +
+                               mix_bits(hash + kIndexMultiplier * offset));
+}
+
+proto::ContentDigest TextDigester::take_digest() {
+  const uint64_t count = digest_.record_count();
+  for (uint64_t index = count - std::min<uint64_t>(count, kTailRecordCount); index < count;
+       ++index) {
+    digest_.add_tail_hashes(tail_hashes_[index % kTailRecordCount]);
+  }
+  // Without a segment, it would be a legacy digest.
+  if (count == 0) digest_.add_segment_hashes(UINT32_MAX);
+  return std::move(digest_);
+}
+
 void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next) {
+  if (total.record_count() == 0 && next.record_count() > 0) {
+    total.set_first_record_checksum(next.first_record_checksum());
+  }
+  total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
   total.set_ordered_checksum(total.ordered_checksum() + next.ordered_checksum());
   append_tail_hashes(make_span(next.tail_hashes()), *total.mutable_tail_hashes());

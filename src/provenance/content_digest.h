@@ -3,6 +3,7 @@
 // cannot change; see "Input list" in docs/formats.md.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -36,6 +37,32 @@ inline std::span<const uint32_t> make_span(
 // compute_record_checksum. Requires: `digest` is empty, or ends at `first_index`.
 uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
                        uint32_t record_size, uint64_t first_index);
+
+// The digest of consecutive records of a text file. A part of such a file does not know how many
+// records precede it, so a record's segment is chosen by its offset, except in the file's head.
+class TextDigester {
+ public:
+  explicit TextDigester(bool starts_file) : starts_file_(starts_file) {}
+
+  // `hash` is XXH3-64 of the record, and `offset` counts from the end of the file's header.
+  void add_record(uint64_t hash, uint64_t offset);
+  void add_rejected_record(uint64_t hash, uint64_t offset);
+
+  proto::ContentDigest take_digest();
+
+ private:
+  const bool starts_file_;
+  proto::ContentDigest digest_;
+  std::array<uint32_t, kTailRecordCount> tail_hashes_{};  // By record_count, cyclically.
+  uint64_t next_segment_start_ = 0;
+  uint32_t max_sampled_hash_ = 0;
+};
+
+// Whether `file` is known to have no records. A text file may have only a header.
+inline bool has_no_records(const proto::SourceFile& file) {
+  return file.size_bytes() == 0 || (file.has_digest() && file.digest().checksum() == 0 &&
+                                    file.digest().first_record_checksum() == 0);
+}
 
 // Extends `total`, which starts at the start of its file, by the next extent. The result is
 // independent of the division, unless a release up to 1.3 has computed a part; see legacy_digest.h.

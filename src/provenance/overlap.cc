@@ -134,7 +134,7 @@ bool is_contained(const proto::SourceFile& file, const proto::SourceFile& other)
 }  // namespace
 
 Relation compare_sources(const proto::SourceFile& left, const proto::SourceFile& right) {
-  if (left.size_bytes() == 0 || right.size_bytes() == 0) return Relation::kDifferent;
+  if (has_no_records(left) || has_no_records(right)) return Relation::kDifferent;
   if (!left.has_digest() || !right.has_digest()) {
     return get_version_identity(left) == get_version_identity(right) ? Relation::kEqual
                                                                      : Relation::kDifferent;

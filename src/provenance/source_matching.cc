@@ -6,6 +6,7 @@
 #include <bit>
 #include <tuple>
 
+#include "provenance/content_digest.h"
 #include "provenance/legacy_digest.h"
 
 namespace rangesort::provenance {
@@ -68,7 +69,7 @@ class SourceMatcher {
 
   const proto::SourceFile& get_file(uint32_t index) const { return *sources_[index].file; }
   bool has_digest(uint32_t index) const {
-    return get_file(index).size_bytes() > 0 && get_file(index).has_digest();
+    return !has_no_records(get_file(index)) && get_file(index).has_digest();
   }
   uint32_t get_group(uint32_t rank) const { return sources_[ranked_indexes_[rank]].group_index; }
 

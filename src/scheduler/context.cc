@@ -160,7 +160,7 @@ std::optional<OutputResult> Context::poll_output_operation(
                                kind == OutputOperation::Kind::kPublish;
   if (needs_whole_job) {
     operation.job = job;
-    operation.job.clear_mapped_splits();
+    if (job.record_counts().rejected_count() == 0) operation.job.clear_mapped_splits();
   } else {
     operation.job.set_job_id(job.job_id());
     operation.job.set_state(job.state());

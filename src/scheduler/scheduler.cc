@@ -6,6 +6,7 @@
 
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "scheduler/dispatcher.h"
 #include "scheduler/jobs/job_admission.h"
 #include "scheduler/jobs/job_migration.h"
@@ -256,6 +257,9 @@ proto::JobRecord Scheduler::copy_pinned_inputs(const std::string& output_url) co
   const proto::JobRecord* job = implementation_->context.find_latest_job(output_url);
   if (job == nullptr || job->released()) return copy;
   *copy.mutable_packed_inputs() = job->packed_inputs();
+  if (job->request().has_text_format()) {
+    *copy.mutable_request()->mutable_text_format() = job->request().text_format();
+  }
   copy.set_state(job->state());
   copy.set_end_unix_ms(job->end_unix_ms());
   return copy;
@@ -275,8 +279,8 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   RS_RETURN_IF_ERROR(submission.inputs.status());
   RS_RETURN_IF_ERROR(submission.output_status);
   const proto::JobRequest& request = submission.request;
-  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(request.key(), request.record_size()));
+  RS_ASSIGN_OR_RETURN(const sort::RecordFormat format,
+                      sort::RecordFormat::parse(proto::make_record_format(request)));
   const std::vector<partition::WorkerCapacity> capacities =
       get_worker_capacities(implementation_->cluster);
   if (capacities.empty()) {
@@ -285,10 +289,11 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   proto::JobRecord job;
   *job.mutable_request() = request;
   proto::set_pinned_inputs(job, *submission.inputs);
-  RS_ASSIGN_OR_RETURN(const proto::PlanChange change, partition::plan_job(job, layout, capacities));
+  RS_ASSIGN_OR_RETURN(const proto::PlanChange change, partition::plan_job(job, format, capacities));
   *job.mutable_plan() = change.plan();
   proto::DryRunReply reply;
   *reply.mutable_plan() = change.plan();
+  *reply.mutable_format() = proto::make_record_format(request);
   reply.set_map_count(change.added_splits_size());
   reply.set_is_size_estimated(job.is_size_estimated());
   reply.set_input_file_count(submission.inputs->size());

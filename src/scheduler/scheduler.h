@@ -78,7 +78,8 @@ class Scheduler {
   // Assigns tasks and returns the effects of all events since the last call, in order.
   std::vector<Effect> take_effects();
 
-  // Returns only packed_inputs, state and end_unix_ms of the open job for `output_url`.
+  // Returns only packed_inputs, state, end_unix_ms and request.text_format of the open job for
+  // `output_url`.
   proto::JobRecord copy_pinned_inputs(const std::string& output_url) const;
 
   // Returns the job's staging directory, if a request to cancel it would now end it.

@@ -253,22 +253,21 @@ Result<std::optional<FileLayout>> parse_file_layout(const TextFormat& format, st
   return layout;
 }
 
-Status check_same_columns(const FileLayout& reference, std::string_view reference_url,
-                          const FileLayout& layout, std::string_view url) {
-  if (reference.column_count == 0 || layout.column_count == 0) return {};
-  const auto [name, reference_name] =
+Status check_same_columns(const FileLayout& reference, std::string_view reference_name,
+                          const FileLayout& layout) {
+  if (layout.column_count == 0) return {};
+  const auto [name, other_name] =
       std::ranges::mismatch(layout.column_names, reference.column_names);
-  if (name != layout.column_names.end() && reference_name != reference.column_names.end()) {
-    return make_path_error(StatusCode::kInvalidArgument, url,
-                           "path={}: the header has name={} in column={}, but that of path={} has "
-                           "name={}",
-                           url, quote_value(*name), name - layout.column_names.begin() + 1,
-                           reference_url, quote_value(*reference_name));
+  if (name != layout.column_names.end() && other_name != reference.column_names.end()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the header has name={} in column={}, but that of {} has name={}",
+                      quote_value(*name), name - layout.column_names.begin() + 1, reference_name,
+                      quote_value(*other_name));
   }
   if (layout.column_count == reference.column_count) return {};
-  return make_path_error(StatusCode::kInvalidArgument, url,
-                         "path={} has column_count={}, but path={} has column_count={}", url,
-                         layout.column_count, reference_url, reference.column_count);
+  return make_error(StatusCode::kInvalidArgument,
+                    "the file has column_count={}, but {} has column_count={}", layout.column_count,
+                    reference_name, reference.column_count);
 }
 
 }  // namespace rangesort::text

@@ -42,9 +42,9 @@ struct FileLayout {
 Result<std::optional<FileLayout>> parse_file_layout(const TextFormat& format, std::string_view head,
                                                     bool is_whole_file);
 
-// Returns kInvalidArgument, which names both files, unless their columns have the same count and
-// decoded names, in order. A file without columns agrees with all, so it cannot be the reference.
-Status check_same_columns(const FileLayout& reference, std::string_view reference_url,
-                          const FileLayout& layout, std::string_view url);
+// Returns kInvalidArgument, without the file's name, unless `layout` has no columns, or as many as
+// `reference` with the same decoded names, in order.
+Status check_same_columns(const FileLayout& reference, std::string_view reference_name,
+                          const FileLayout& layout);
 
 }  // namespace rangesort::text

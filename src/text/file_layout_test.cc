@@ -95,17 +95,18 @@ TEST(FileLayoutTest, ComparesDecodedColumns) {
                                 std::string_view second) {
     const TextFormat format = make_format(options);
     return get_message(check_same_columns(read_layout(format, first).value(), "a",
-                                          read_layout(format, second).value(), "b"));
+                                          read_layout(format, second).value()));
   };
   EXPECT_EQ(compare_files({kCsv, "k"}, "k,v\n", "\xef\xbb\xbf\"k\",\"v\"\r\n"), "");
   EXPECT_EQ(compare_files({kCsv, "k"}, "k,v\n", ""), "");
-  EXPECT_EQ(compare_files({kCsv, "k"}, "\r\n", "k,v\n"), "");
+  EXPECT_EQ(compare_files({kCsv, "k"}, "\r\n", "k,v\n"),
+            "the file has column_count=2, but a has column_count=0");
   EXPECT_EQ(compare_files({kCsv, "k"}, "k,v\n2,9\n", "v,k\n7,1\n"),
-            R"(path=b: the header has name="v" in column=1, but that of path=a has name="k")");
+            R"(the header has name="v" in column=1, but that of a has name="k")");
   EXPECT_EQ(compare_files({kCsv, "k"}, "k,v\n", "k,v,w\n"),
-            "path=b has column_count=3, but path=a has column_count=2");
+            "the file has column_count=3, but a has column_count=2");
   EXPECT_EQ(compare_files({.kind = kCsv, .key = "1", .no_header = true}, "1,2\n", "3\n"),
-            "path=b has column_count=1, but path=a has column_count=2");
+            "the file has column_count=1, but a has column_count=2");
 }
 
 }  // namespace

@@ -75,14 +75,26 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
     ++summary_.bad_record_count;
     RS_RETURN_IF_ERROR(
         sink_.add_bad_record(record.substr(0, file_bytes), summary_.end_offset, *parsed.defect));
+  } else if (const sort::RowContent row = {parsed.key, record};
+             row.get_row_bytes() > format_.max_row_bytes) {
+    summary_.fatal_defect = RecordDefect{
+        .line_index = summary_.line_count,
+        .message = fmt::format("the record and its key have row_bytes={}, above max_row_bytes={}",
+                               row.get_row_bytes(), format_.max_row_bytes)};
+    summary_.lacks_memory = true;
+    return {};
   } else if (!parsed.is_skipped) {
     ++summary_.row_count;
     summary_.present_field_mask |= parsed.present_field_mask;
-    RS_RETURN_IF_ERROR(sink_.add_row({parsed.key, record}, summary_.end_offset));
+    RS_RETURN_IF_ERROR(sink_.add_row(row, summary_.end_offset));
   }
   summary_.end_offset += file_bytes;
   summary_.line_count += std::exchange(record_line_count_, 0);
   carried_bytes_.clear();
+  if (file_bytes > kMaxSmallRecordBytes) {
+    carried_bytes_.shrink_to_fit();
+    parser_ = make_parser(format_, layout_);
+  }
   return {};
 }
 
@@ -94,6 +106,7 @@ void PartDecoder::stop_at_large_record(std::string_view record_start) {
   defect.message = fmt::format("the record exceeds max_record_bytes={}: {}",
                                format_.max_record_bytes, defect.message);
   summary_.fatal_defect = std::move(defect);
+  summary_.lacks_memory = format_.max_record_bytes == format_.max_row_bytes;
 }
 
 }  // namespace rangesort::text

@@ -17,6 +17,9 @@
 
 namespace rangesort::text {
 
+// A decoder frees its buffers after a larger record.
+inline constexpr size_t kMaxSmallRecordBytes = 128 * kKiB;
+
 // Offsets are those of the decompressed file.
 struct PartOptions {
   uint64_t start_offset = 0;  // Taken to be the start of a record.
@@ -39,6 +42,7 @@ struct PartSummary {
   bool has_reached_file_end = false;
   // The record at `end_offset` stopped the decoder: it is too large, or one bad record too many.
   std::optional<RecordDefect> fatal_defect;
+  bool lacks_memory = false;  // It may be too large only for TextFormat::limit_row_bytes.
 
   bool operator==(const PartSummary&) const = default;
 };
@@ -49,7 +53,6 @@ class RecordSink {
   virtual ~RecordSink() = default;
 
   // row.record is unchanged, with its terminator; FileLayout::terminator if the file lacks that.
-  // A row can exceed sort::kMaxRowBytes if the key repeats a field of a large record.
   virtual Status add_row(const sort::RowContent& row, uint64_t offset) = 0;
 
   // `bytes` are exactly the file's. The defect's line_index counts from the start of the part.
@@ -80,6 +83,9 @@ class PartDecoder {
            summary_.fatal_defect.has_value();
   }
 
+  // Returns the size so far of the record that continues in the next chunk.
+  size_t get_carried_bytes() const { return carried_bytes_.size(); }
+
   // Requires: is_finished().
   const PartSummary& get_summary() const {
     RS_CHECK(is_finished());
@@ -95,7 +101,7 @@ class PartDecoder {
   const FileLayout& layout_;
   const PartOptions options_;
   RecordSink& sink_;
-  const std::unique_ptr<RecordParser> parser_;
+  std::unique_ptr<RecordParser> parser_;
   PartSummary summary_;
   std::string carried_bytes_;       // Of the current record, if it started in an earlier chunk.
   uint64_t record_line_count_ = 0;  // Of the current record.

@@ -59,8 +59,11 @@ Result<FormatKind> choose_format(std::span<const std::string> urls) {
   for (const std::string& url : urls) {
     const std::optional<FormatKind> kind = find_format_by_extension(url);
     if (!kind) {
-      return make_path_error(StatusCode::kInvalidArgument, url,
-                             "path={}: the extension names no format; set --input-format", url);
+      return make_path_error(
+          StatusCode::kInvalidArgument, url,
+          "path={}: the extension names no format; set --input-format, or for records "
+          "of fixed width a --key with offsets, such as parcel_id=0:20,time=20:8:int-be",
+          url);
     }
     if (&url == &urls.front()) first_kind = *kind;
     if (*kind != first_kind) {

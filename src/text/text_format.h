@@ -17,7 +17,9 @@
 //        member on that path that occurs twice.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -29,6 +31,8 @@
 #include "text/key_specification.h"
 
 namespace rangesort::text {
+
+inline constexpr size_t kMaxRecordBytes = 16 * kMiB;  // Without the final LF or CR LF.
 
 enum class FormatKind { kLines, kCsv, kTsv, kJsonLines };
 
@@ -64,12 +68,19 @@ struct TextFormat {
   KeyNaming get_key_naming() const;
   size_t get_max_terminated_bytes() const { return max_record_bytes + 2; }
 
+  // Refuses the records whose rows would exceed `size_bytes`.
+  void limit_row_bytes(size_t size_bytes) {
+    max_row_bytes = size_bytes;
+    max_record_bytes = std::min(max_record_bytes, size_bytes);
+  }
+
   FormatKind kind = FormatKind::kLines;
   std::vector<KeyField> key;
   char delimiter = ' ';
   bool has_header = false;
   std::string null_text;
-  size_t max_record_bytes = 16 * kMiB;  // Without the final LF or CR LF.
+  size_t max_record_bytes = kMaxRecordBytes;
+  size_t max_row_bytes = SIZE_MAX;
 };
 
 }  // namespace rangesort::text

@@ -11,6 +11,7 @@
 #include "worker/run_sorter.h"
 #include "worker/run_start_recorder.h"
 #include "worker/split_writer.h"
+#include "worker/text_mapper.h"
 
 namespace rangesort::worker {
 namespace {
@@ -42,7 +43,7 @@ Status pin_current_versions(storage::ExtentList& extents) {
 // Reads a split of fixed-width records once.
 class SplitMapper {
  public:
-  SplitMapper(MapState& state, const InputMemory& memory, double end_fraction = 1)
+  SplitMapper(MapState& state, const InputMemory& memory, double end_fraction)
       : task_(state.task),
         context_(state.context),
         result_(state.result),
@@ -138,6 +139,11 @@ class SplitMapper {
   RunSorter* sorter_ = nullptr;  // Of the run that is being read.
 };
 
+Status map_split(MapState& state, const InputMemory& memory, double end_fraction) {
+  if (state.run_set.get_format().has_rows()) return map_text_split(state, memory, end_fraction);
+  return SplitMapper(state, memory, end_fraction).map_split();
+}
+
 // A hash cannot be divided, so the map of a file's first part reads all of the file beforehand. The
 // seal compares the checksum of that read with those of all parts.
 Status verify_divided_file(MapState& state, const InputMemory& memory) {
@@ -154,7 +160,7 @@ Status verify_divided_file(MapState& state, const InputMemory& memory) {
   *whole_state.extents.Add() = storage::make_whole_extent(extent.file());
   const auto file_bytes = static_cast<double>(extent.file().size_bytes());
   const double end_fraction = file_bytes / (file_bytes + static_cast<double>(extent.size_bytes()));
-  RS_RETURN_IF_ERROR(SplitMapper(whole_state, memory, end_fraction).map_split());
+  RS_RETURN_IF_ERROR(map_split(whole_state, memory, end_fraction));
   state.verified_checksum = result.split().contents(0).digest().verified_checksum();
   return {};
 }
@@ -188,7 +194,7 @@ Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
       state.extents, resources.arena, context,
       [&](const InputMemory& memory) {
         if (!state.extents.empty()) RS_RETURN_IF_ERROR(verify_divided_file(state, memory));
-        return SplitMapper(state, memory).map_split();
+        return map_split(state, memory, /*end_fraction=*/1);
       },
       [&] { return state.wait_for_plan(); }));
   return task.writes_no_runs() ? Status() : inject_fault("map.done");

@@ -54,14 +54,23 @@ Status RangeChecker::add_rows(std::span<const sort::Row> rows,
                       summary.record_count(), sort::kMaxCutKeySize);
   }
   std::string_view key = previous_key.value_or(summary.last_key());
-  for (const sort::Row row : rows) {
-    if (row.get_key() < key) return make_order_error(summary.record_count());
+  uint64_t checksum = 0;
+  for (const sort::Row& row : rows) {
+    if (row.get_key() < key) return make_order_error(summary.record_count() + (&row - rows.data()));
     key = row.get_key();
-    summary.set_record_count(summary.record_count() + 1);
-    summary.set_checksum(summary.checksum() + row.hash_record());
+    checksum += row.hash_record();
+    block_index_.add_record(next_record_offset_);
+    next_record_offset_ += row.get_record().size();
   }
+  summary.set_record_count(summary.record_count() + rows.size());
+  summary.set_checksum(summary.checksum() + checksum);
   summary.mutable_last_key()->assign(sort::truncate_key(key));
   return absl::OkStatus();
+}
+
+void RangeChecker::add_header(std::span<const std::byte> header) {
+  add_record_bytes(header);
+  next_record_offset_ = header.size();
 }
 
 void RangeChecker::add_record_bytes(std::span<const std::byte> bytes) {
@@ -74,8 +83,8 @@ Result<proto::RangeFile> RangeChecker::describe_file(storage::Storage& storage,
                                                      uint32_t range_count) const {
   proto::RangeFile file = state_.summary;
   file.set_url(url);
-  RS_RETURN_IF_ERROR(
-      output::stage_block_checksums(storage, state_.block_hasher, range_count, file));
+  RS_RETURN_IF_ERROR(output::stage_block_checksums(storage, state_.block_hasher, range_count, file,
+                                                   format_.has_rows() ? &block_index_ : nullptr));
   return file;
 }
 

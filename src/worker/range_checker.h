@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "output/block_checksums.h"
+#include "output/block_index.h"
 #include "proto/job.pb.h"
 #include "sort/checksum.h"
 #include "sort/record_format.h"
@@ -34,6 +35,8 @@ class RangeChecker {
   // Likewise for rows. `previous_key` is the whole key of their predecessor. Without it, they must
   // not share a truncated key with that. Requires: `rows` is not empty.
   Status add_rows(std::span<const sort::Row> rows, std::optional<std::string_view> previous_key);
+  // Takes what precedes the first row in the file.
+  void add_header(std::span<const std::byte> header);
   // Takes the records of those rows, in parts of any size.
   void add_record_bytes(std::span<const std::byte> bytes);
 
@@ -51,6 +54,9 @@ class RangeChecker {
   const sort::RecordFormat format_;
   std::optional<sort::OrderChecker> order_checker_;  // Not for rows.
   State state_;
+  // Of rows, which are never added again.
+  output::BlockIndexBuilder block_index_;
+  uint64_t next_record_offset_ = 0;
 };
 
 }  // namespace rangesort::worker

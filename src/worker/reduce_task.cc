@@ -49,6 +49,9 @@ class RangeMerger {
   }
 
   Status write_windows(uint32_t range_index) {
+    if (row_writer_ && !task_.header().empty()) {
+      RS_RETURN_IF_ERROR(row_writer_->write_header(std::as_bytes(std::span(task_.header()))));
+    }
     size_t begin_index = 0;
     size_t started_count = 0;
     while (begin_index < window_sizes_bytes_.size()) {

@@ -89,6 +89,18 @@ RowBatchWriter::RowBatchWriter(ScratchSpace& scratch, TaskContext& context, Rang
                      std::bind_front(&TaskContext::add_progress, &context),
                      std::bind_front(&TaskContext::set_activity, &context)} {}
 
+Status RowBatchWriter::write_header(std::span<const std::byte> header) {
+  checker_.add_header(header);
+  const auto copy_bytes = [&](uint64_t offset_bytes, std::span<std::byte> space) {
+    const size_t size_bytes = std::min(header.size() - offset_bytes, space.size());
+    std::ranges::copy(header.subspan(offset_bytes, size_bytes), space.begin());
+    return size_bytes;
+  };
+  return attach_failure_cause(
+      writer_.append_records({header.size(), copy_bytes, context_.get_stop_token()}, {}),
+      ErrorSource::kOutput);
+}
+
 Status RowBatchWriter::write_batch(fetch::Batch& batch, const proto::FetchRequest& cuts,
                                    bool is_last, uint64_t later_bytes,
                                    std::span<std::byte> memory) {

@@ -24,6 +24,9 @@ class RowBatchWriter {
   RowBatchWriter(ScratchSpace& scratch, TaskContext& context, RangeChecker& checker,
                  output::RangeWriter& writer);
 
+  // Call it at most once, and first.
+  Status write_header(std::span<const std::byte> header);
+
   // Takes the range's next batch, which `cuts` describes. `later_bytes` estimates the batches after
   // it. `memory` is the task's: its staging, and then that of `batch`, which this call may
   // overwrite. Returns kInvalidArgument if the range ends within a truncated key.

@@ -5,6 +5,7 @@
 
 #include "base/memory_layout.h"
 #include "sort/row_sorter.h"
+#include "worker/task_arena.h"
 
 namespace rangesort::worker {
 namespace {
@@ -39,16 +40,26 @@ Status RowRunSorter::add_row(const sort::RowContent& content) {
   return {};
 }
 
-std::unique_ptr<sort::RowSource> RowRunSorter::sort_load() {
+Status RowRunSorter::release_memory(uint64_t size_bytes) {
+  size_bytes = std::min(size_bytes, load_memory_.size());
+  if (load_bytes_ + size_bytes > load_memory_.size()) RS_RETURN_IF_ERROR(spill_load());
+  discard_pages(load_memory_.last(size_bytes));
+  return {};
+}
+
+void RowRunSorter::start_sort() {
+  if (sorted_load_) return;
   options_.set_activity(Activity::kSort);
-  const size_t load_bytes = std::exchange(load_bytes_, 0);
-  return sort::sort_rows(load_memory_.first(load_bytes), std::exchange(load_row_count_, 0),
-                         load_memory_.subspan(round_up(load_bytes, kWorkspaceAlignment)));
+  sorted_load_ = sort::sort_rows(load_memory_.first(load_bytes_), load_row_count_,
+                                 load_memory_.subspan(round_up(load_bytes_, kWorkspaceAlignment)));
 }
 
 Status RowRunSorter::spill_load() {
-  const uint64_t row_bytes = load_bytes_;
-  return chunks_.add_chunk(*sort_load(), row_bytes, staging_);
+  if (load_row_count_ == 0) return {};
+  start_sort();
+  load_row_count_ = 0;
+  return chunks_.add_chunk(*std::exchange(sorted_load_, {}), std::exchange(load_bytes_, 0),
+                           staging_);
 }
 
 Result<SortedFile> RowRunSorter::write_run(const run::RunPlan& plan,
@@ -57,7 +68,8 @@ Result<SortedFile> RowRunSorter::write_run(const run::RunPlan& plan,
   summary.row_bytes = chunks_.get_row_bytes() + load_bytes_;
   std::unique_ptr<sort::RowSource> source;
   if (chunks_.get_count() == 0) {
-    source = sort_load();
+    start_sort();
+    source = std::move(sorted_load_);
   } else {
     RS_RETURN_IF_ERROR(spill_load());
     RS_ASSIGN_OR_RETURN(source, chunks_.take_merge(staging_, load_memory_));

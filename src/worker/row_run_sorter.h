@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "base/status.h"
@@ -14,7 +15,7 @@ namespace rangesort::worker {
 
 // As RunSorter, for one run of rows. It spills a sorted chunk whenever its memory is full. Errors
 // other than kInvalidArgument have a failure cause.
-class RowRunSorter {
+class RowRunSorter final : public RunBuilder {
  public:
   // `options` and `memory`, which is page-aligned, must outlive the sorter.
   RowRunSorter(const SortedFileOptions& options, std::span<std::byte> memory);
@@ -22,12 +23,13 @@ class RowRunSorter {
   // Copies the next row. Returns kInvalidArgument if it exceeds sort::get_max_row_bytes.
   Status add_row(const sort::RowContent& content);
 
-  // Returns a file with the name and the annotation of `expected`, or an error if its records do
-  // not have that count and checksum. Call it once. Requires: a row has been added.
-  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected);
+  // Makes up to `size_bytes` of its memory not resident, until more rows are added.
+  Status release_memory(uint64_t size_bytes);
+
+  void start_sort() override;
+  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected) override;
 
  private:
-  std::unique_ptr<sort::RowSource> sort_load();
   Status spill_load();
 
   const SortedFileOptions& options_;
@@ -36,6 +38,7 @@ class RowRunSorter {
   const std::span<std::byte> load_memory_;  // The rows, and then the workspace for their sort.
   size_t load_bytes_ = 0;
   size_t load_row_count_ = 0;
+  std::unique_ptr<sort::RowSource> sorted_load_;
   RowChunks chunks_{options_};
 };
 

@@ -10,6 +10,7 @@
 #include "tools/generator.h"
 #include "tools/scan_task.h"
 #include "worker/input_memory.h"
+#include "worker/text_sample.h"
 #include "worker/verify_task.h"
 
 namespace rangesort::worker {
@@ -29,8 +30,9 @@ Status execute_probe_task(const proto::ProbeTask& task) {
   return attach_failure_cause(list_output(task.output_url()), ErrorSource::kOutput);
 }
 
-Status read_sample(const proto::SampleTask& task, const sort::RecordLayout& layout,
-                   const InputMemory& memory, TaskContext& context, proto::TaskResult& result) {
+Status sample_records(const proto::SampleTask& task, const sort::RecordLayout& layout,
+                      const input::ReadOptions& options, std::span<std::byte> records,
+                      TaskContext& context, proto::TaskResult& result) {
   const uint32_t record_size = layout.get_record_size();
   std::string& keys = *result.mutable_sampled_keys();
   std::vector<std::byte> first_records;
@@ -43,6 +45,16 @@ Status read_sample(const proto::SampleTask& task, const sort::RecordLayout& layo
     }
     return Status();
   };
+  input::InputReader reader(task.extents(), options,
+                            {add_records, [](int, const auto&, const Status&) { return Status(); },
+                             std::bind_front(&TaskContext::set_progress, &context)});
+  RS_RETURN_IF_ERROR(reader.read_all_records(records));
+  result.set_stored_fraction(run::estimate_stored_fraction(first_records, record_size, records));
+  return absl::OkStatus();
+}
+
+Status read_sample(const proto::SampleTask& task, const sort::RecordFormat& format,
+                   const InputMemory& memory, TaskContext& context, proto::TaskResult& result) {
   // A window on the heap is resident only as far as it is used, so no window makes a sample wait
   // for the memory of maps that wait for its cuts. A sample is at most half a slot, and the window
   // replaces the pages that are discarded here.
@@ -52,25 +64,25 @@ Status read_sample(const proto::SampleTask& task, const sort::RecordLayout& layo
     discard_pages(memory.records.subspan(records.size()));
     discard_pages(memory.decompression.decoder_workspace);
   }
-  const input::ReadOptions options = {.format = {record_size},
+  const input::ReadOptions options = {.format = {format.get_unit_size()},
                                       .memory = {.buffer = memory.decompression.buffer},
                                       .is_sample = true};
-  input::InputReader reader(task.extents(), options,
-                            {add_records, [](int, const auto&, const Status&) { return Status(); },
-                             std::bind_front(&TaskContext::set_progress, &context)});
   context.set_activity(Activity::kInputRead);
-  RS_RETURN_IF_ERROR(reader.read_all_records(records));
-  result.set_stored_fraction(run::estimate_stored_fraction(first_records, record_size, records));
+  if (!format.has_rows()) {
+    return sample_records(task, format.get_layout(), options, records, context, result);
+  }
+  RS_ASSIGN_OR_RETURN(*result.mutable_sampled_keys(),
+                      sample_text_keys(task, options, records,
+                                       std::bind_front(&TaskContext::set_progress, &context)));
   return absl::OkStatus();
 }
 
 Status execute_sample_task(const proto::SampleTask& task, TaskArena& arena, TaskContext& context,
                            proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("sample.start"));
-  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(task.format().key(), task.format().record_size()));
+  RS_ASSIGN_OR_RETURN(const sort::RecordFormat format, sort::RecordFormat::parse(task.format()));
   return execute_with_input_memory(task.extents(), arena, context, [&](const InputMemory& memory) {
-    return read_sample(task, layout, memory, context, result);
+    return read_sample(task, format, memory, context, result);
   });
 }
 

@@ -81,7 +81,8 @@ Status verify_records(const proto::VerifyTask& task, proto::InputFile file, uint
   if (!found.corruption().empty()) {
     return make_path_error(StatusCode::kDataLoss, expected.url(), "{}", found.corruption());
   }
-  if (found.checksum() == expected.checksum() &&
+  // The scan takes each byte of text for a record.
+  if ((found.checksum() == expected.checksum() || task.format().has_text_format()) &&
       (!expected.has_block_digest() || found.block_digest() == expected.block_digest())) {
     return {};
   }
@@ -113,9 +114,8 @@ Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
           ? verify_stored_bytes(storage, file, expected, block_bytes, buffer, context)
           : verify_records(task, file, block_bytes, buffer, context));
   if (!expected.has_block_checksums_url()) return {};
-  return output::verify_staged_checksums(
-      storage, expected,
-      divide_rounding_up(content_bytes, block_bytes) * output::kBlockChecksumBytes);
+  return output::verify_staged_checksums(storage, expected,
+                                         output::get_checksum_bytes(expected, record_size));
 }
 
 // MinIO answers a GET of a corrupt object as in an outage, so only other requests show the

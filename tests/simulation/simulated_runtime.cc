@@ -88,8 +88,9 @@ Status inject_fault(std::string_view point, std::string_view /*path*/) {
 
 // Gives the digests that a modelled map would.
 Result<std::vector<Result<proto::SourceFile>>> input::digest_files(
-    std::span<const proto::InputFile> files, uint32_t record_size, uint64_t max_bytes,
+    std::span<const proto::InputFile> files, const proto::RecordFormat& format, uint64_t max_bytes,
     const std::stop_token& /*stop_token*/) {
+  const uint32_t record_size = format.record_size();
   World& world = *World::current;
   const auto digest_file = [&](const proto::InputFile& file) -> Result<proto::SourceFile> {
     RS_ASSIGN_OR_RETURN(const storage::FileInfo current,

@@ -1,6 +1,7 @@
 #include "scheduler/jobs/execution_context.h"
 
 #include "proto/job_error.h"
+#include "proto/record_sizes.h"
 #include "scheduler/jobs/input_reconciliation.h"
 
 namespace rangesort::scheduler {
@@ -27,7 +28,7 @@ ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const pro
       cluster(cluster),
       job(job),
       details(details),
-      layout(sort::RecordLayout::parse(job.request().key(), job.request().record_size()).value()),
+      format(sort::RecordFormat::parse(proto::make_record_format(job.request())).value()),
       statistics(context, cluster, job, details),
       budget(context, job) {}
 

@@ -9,7 +9,7 @@
 #include "scheduler/jobs/job_statistics.h"
 #include "scheduler/jobs/optional_work_budget.h"
 #include "scheduler/jobs/shortage_timer.h"
-#include "sort/record_layout.h"
+#include "sort/record_format.h"
 
 namespace rangesort::scheduler {
 
@@ -36,7 +36,7 @@ struct ExecutionContext {
   Cluster& cluster;
   const proto::JobRecord& job;
   proto::JobDetails& details;
-  const sort::RecordLayout layout;
+  const sort::RecordFormat format;
   JobStatistics statistics;
   OptionalWorkBudget budget;
 

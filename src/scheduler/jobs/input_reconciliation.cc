@@ -223,6 +223,23 @@ void reread_files(Context& context, const proto::JobRecord& job,
                       job.input_change_count() + 1);
 }
 
+void restart_text_parts(Context& context, const proto::JobRecord& job,
+                        const std::map<uint64_t, uint64_t>& start_offsets) {
+  const proto::PinnedInputs inputs(job);
+  std::vector<proto::Split> splits(job.splits().begin(), job.splits().end());
+  for (proto::Split& split : splits) {
+    const auto start = start_offsets.find(split.id());
+    if (start == start_offsets.end()) continue;
+    split.set_record_start_offset(start->second);
+    partition::set_split_id(job, inputs, split);
+  }
+  log_input_change(context, job, inputs.copy_files(), job.provenance(), splits,
+                   job.input_change_count());
+  context.record_event(job, "parts_restarted",
+                       fmt::format("map_count={}: they did not start where the previous part ended",
+                                   start_offsets.size()));
+}
+
 void halve_splits(Context& context, const proto::JobRecord& job,
                   const std::set<uint64_t>& split_ids) {
   const proto::PinnedInputs inputs(job);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -58,6 +59,10 @@ void omit_files(Context& context, const proto::JobRecord& job,
 // Has maps read these files again, although their versions are the same.
 void reread_files(Context& context, const proto::JobRecord& job,
                   const std::set<uint32_t>& file_indexes);
+
+// Replaces splits of text by others whose first record is at the offset for their id.
+void restart_text_parts(Context& context, const proto::JobRecord& job,
+                        const std::map<uint64_t, uint64_t>& start_offsets);
 
 // Replaces each of these splits by its halves. Requires: see partition::halve_split.
 void halve_splits(Context& context, const proto::JobRecord& job,

@@ -11,6 +11,7 @@
 #include "proto/job_error.h"
 #include "proto/late_files.h"
 #include "provenance/source_matching.h"
+#include "scheduler/jobs/text_checks.h"
 #include "storage/outage_detector.h"
 
 namespace rangesort::scheduler {
@@ -242,6 +243,7 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
   std::optional<std::pair<uint32_t, proto::InputFile>> corrupt_file;
   std::optional<std::string> unread_url;
   std::set<uint32_t> unverified_indexes;
+  proto::RecordCounts counts;
   partition::visit_mapped_files(job, [&](uint32_t index, proto::InputFile file) {
     if (!unread_url && !file.has_digest()) unread_url = file.url();
     if (!file.expected_hashes().empty() &&
@@ -251,6 +253,7 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
     if (!corrupt_file && is_range_file(file) && file.digest().checksum() != file.checksum()) {
       corrupt_file.emplace(index, file);
     }
+    counts.set_record_count(counts.record_count() + file.digest().record_count());
     if (has_removed_sources) sources.push_back(proto::make_source_file(file));
     file.clear_digest();
     packer.add_file(std::move(file));
@@ -268,6 +271,14 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
   if (corrupt_file) return handle_corrupt_range(corrupt_file->first, corrupt_file->second);
   if (!check_duplicates(duplicate_urls)) return;
   proto::InputSet input = std::move(packer).finish_set();
+  if (job_.format.has_rows()) {
+    for (const auto& [split_id, split] : job.mapped_splits()) {
+      counts.set_rejected_count(counts.rejected_count() + split.rejected_count());
+    }
+    job_.error = check_text_input(job, counts);
+    if (job_.error) return;
+    *input.mutable_record_counts() = counts;
+  }
   *input.mutable_provenance() = job.provenance();
   drop_renamed_sources(std::move(sources), *input.mutable_provenance());
   input_ = std::move(input);
@@ -275,9 +286,11 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
 
 bool InputSeal::try_accept_input() {
   if (!is_confirmed() || !input_) return false;
-  is_accepted_ =
-      is_accepted_ || (try_claim_sources() && check_record_count(input_->size().input_bytes() /
-                                                                 job_.job.request().record_size()));
+  const proto::RecordCounts& counts = input_->record_counts();
+  const uint64_t record_count = job_.format.has_rows()
+                                    ? counts.record_count() + counts.rejected_count()
+                                    : input_->size().input_bytes() / job_.format.get_unit_size();
+  is_accepted_ = is_accepted_ || (try_claim_sources() && check_record_count(record_count));
   return is_accepted_;
 }
 

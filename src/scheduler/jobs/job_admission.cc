@@ -122,7 +122,7 @@ bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
 std::string compare_record_count(const proto::JobRecord& job, const proto::JobRequest& request) {
   if (!request.has_expected_record_count()) return {};
   const uint64_t expected_count = request.expected_record_count();
-  if (job.is_size_estimated()) {
+  if (request.has_text_format() ? !job.has_record_counts() : job.is_size_estimated()) {
     if (job.request().has_expected_record_count() &&
         job.request().expected_record_count() == expected_count) {
       return {};
@@ -130,7 +130,10 @@ std::string compare_record_count(const proto::JobRecord& job, const proto::JobRe
     return fmt::format("it has yet to count its records, and lacks expect_records={}",
                        expected_count);
   }
-  const uint64_t record_count = job.input_bytes() / request.record_size();
+  const proto::RecordCounts& counts = job.record_counts();
+  const uint64_t record_count = request.has_text_format()
+                                    ? counts.record_count() + counts.rejected_count()
+                                    : job.input_bytes() / request.record_size();
   if (record_count == expected_count) return {};
   return fmt::format("it pinned record_count={}, not expect_records={}", record_count,
                      expected_count);
@@ -376,13 +379,14 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   // That error may advise other ranges.
   const bool takes_new_ranges = lacks_plan && !has_same_ranges(request, job.request()) &&
                                 !has_same_ranges(request, proto::JobRequest());
-  const bool keeps_files = !job.ranges().empty() && !takes_new_files && !takes_new_ranges &&
-                           can_keep_files(job, difference) &&
-                           has_same_fields(request, job.request(), FieldEffect::kListing) &&
-                           is_same_job(job, submission) &&
-                           compare_record_count(job, request).empty() &&
-                           job.provenance().bad_files().size() <=
-                               static_cast<int64_t>(request.input_options().max_bad_file_count());
+  const bool keeps_files =
+      !job.ranges().empty() && !takes_new_files && !takes_new_ranges &&
+      can_keep_files(job, difference) &&
+      has_same_fields(request, job.request(), FieldEffect::kListing) &&
+      is_same_job(job, submission) && compare_record_count(job, request).empty() &&
+      job.record_counts().rejected_count() <= request.input_options().max_bad_record_count() &&
+      job.provenance().bad_files().size() <=
+          static_cast<int64_t>(request.input_options().max_bad_file_count());
   if (keeps_files) {
     add_ranges_notice(job, submission);
     request.set_range_count(job.request().range_count());

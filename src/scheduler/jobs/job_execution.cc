@@ -27,8 +27,9 @@ JobExecution::InheritedMaps JobExecution::take_maps() {
       maps_ ? maps_->export_input_failures() : std::move(inherited_failures_);
   // A job that restarts itself has listed its input after these failures, unless it is a
   // preparation. A submission retries bad files, but its listing may precede a change.
+  // A part of text whose start is unproved would fail again in each round of retries.
   std::erase_if(failures, [&](const auto& entry) {
-    return job_.needs_restart ? !job_.job.request().prepare()
+    return job_.needs_restart ? !job_.job.request().prepare() && !entry.second.has_text_part()
                               : entry.second.cause() != proto::TaskFailure::INPUT_CHANGED;
   });
   // A new plan is no progress of the maps that continue.
@@ -107,7 +108,8 @@ bool JobExecution::try_finish_second_read() {
 // The ranges are sought while the input is listed, since that listing rarely changes anything.
 void JobExecution::advance_sealing() {
   const proto::JobRecord& job = job_.job;
-  if (!maps_->has_read_all_splits()) return;
+  if (job_.format.has_rows()) part_proof_.advance(*maps_);
+  if (is_interrupted() || !maps_->has_read_all_splits()) return;
   const bool has_read_twice = try_finish_second_read();
   // After a failed read, the listing may show a renamed or deleted file, which no retry can read.
   if (!has_read_twice && !second_read_->has_failure() && maps_->get_input_failures().empty())
@@ -131,13 +133,14 @@ void JobExecution::advance_sealing() {
     maps_->get_runs().set_ranks(runs);
     pending_seal_.emplace().set_seal_hash(runs.seal_hash);
     *pending_seal_->mutable_plan() = *std::move(plan);
-    if (runs.seal_hash != job.seal_hash() && runs.record_count > 0) {
+    if (runs.seal_hash != job.seal_hash() && runs.unit_count > 0) {
       job_.set_phase(proto::REBALANCE);
-      rebalancing_.emplace(job_, *maps_, pending_seal_->plan(), runs.record_count,
-                           runs.names.size());
+      rebalancing_.emplace(job_, *maps_, pending_seal_->plan(), runs.unit_count, runs.names.size());
     }
   }
   if (rebalancing_ && !rebalancing_->try_finish(*pending_seal_->mutable_ranges())) return;
+  // Long rows or long keys may leave fewer ranges.
+  if (rebalancing_) pending_seal_->mutable_plan()->set_range_count(pending_seal_->ranges_size());
   rebalancing_.reset();
   if (!is_input_accepted) return;
   seal_->append_seal(std::exchange(pending_seal_, std::nullopt).value());

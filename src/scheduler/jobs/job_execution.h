@@ -12,6 +12,7 @@
 #include "scheduler/jobs/rebalance_stage.h"
 #include "scheduler/jobs/reduce_stage.h"
 #include "scheduler/jobs/sample_stage.h"
+#include "scheduler/jobs/text_part_proof.h"
 
 namespace rangesort::scheduler {
 
@@ -89,6 +90,7 @@ class JobExecution {
   PlanStage planning_;
   std::optional<SampleStage> sampling_;
   std::optional<MapStage> maps_;
+  TextPartProof part_proof_{job_};
   std::optional<VersionComparison> second_read_;
   std::optional<std::set<uint32_t>> changed_file_indexes_;  // Its result.
   std::optional<InputSeal> seal_;

@@ -31,6 +31,11 @@ proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& 
   task.set_record_terminator(job.request().input_options().record_terminator());
   task.set_split_id(split.id());
   task.set_run_record_count(split.run_record_count());
+  if (job.request().has_text_format()) {
+    *task.mutable_format() = proto::make_record_format(job.request());
+    task.set_max_bad_record_count(job.request().input_options().max_bad_record_count());
+    if (split.has_record_start_offset()) task.set_record_start_offset(split.record_start_offset());
+  }
   return task;
 }
 

@@ -158,7 +158,7 @@ void MapStage::fill_task(proto::Task& task) const {
 
 uint64_t MapStage::get_run_bytes(uint32_t index) const {
   return std::min(get_task_bytes(index),
-                  get_entry(index).split.run_record_count() * job_.layout.get_record_size());
+                  get_entry(index).split.run_record_count() * job_.format.get_unit_size());
 }
 
 Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
@@ -385,7 +385,7 @@ void MapStage::handle_success(const Attempt& attempt, const proto::TaskResult& r
   Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
   worker.recent_map_bytes /= 2;
   for (const proto::RunSummary& run : result.split().runs())
-    worker.recent_map_bytes += proto::get_record_bytes(run, job_.layout.get_record_size());
+    worker.recent_map_bytes += proto::get_record_bytes(run, job_.format.get_unit_size());
   worker.recent_map_ms =
       worker.recent_map_ms / 2 + (job_.context.get_now() - attempt.start_time).count();
 }
@@ -458,7 +458,7 @@ bool MapStage::try_halve_splits() {
     if (!tasks_.needs_required_attempt(index)) continue;
     const RunCatalog::Entry& entry = catalog_.get_entry(index);
     waiting_bytes += entry.size_bytes;
-    const uint64_t half_count = entry.size_bytes / job_.layout.get_record_size() / 2;
+    const uint64_t half_count = entry.size_bytes / job_.format.get_unit_size() / 2;
     if (!entry.is_size_estimated && !job.mapped_splits().contains(entry.split.id()) &&
         half_count > entry.split.run_record_count() / kMaxRunDivisor &&
         kMaxStoredRatio * entry.size_bytes > scratch.max_disk_bytes) {
@@ -572,6 +572,15 @@ void MapStage::handle_input_failure(uint32_t index, const proto::TaskFailure& fa
         input_failures_.emplace(other, failure).second) {
       update_need(other);
     }
+  }
+}
+
+void MapStage::fail_file(uint32_t file_index, const proto::TaskFailure& failure) {
+  for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
+    const RunCatalog::Entry& entry = catalog_.get_entry(index);
+    if (entry.is_mapped || entry.split.first_file_index() != file_index) continue;
+    input_failures_[index] = failure;
+    update_need(index);
   }
 }
 

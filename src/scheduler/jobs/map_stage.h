@@ -39,10 +39,17 @@ class MapStage final : public Stage {
   const InputFailures& get_input_failures() const { return input_failures_; }
   FailuresByTaskHash export_input_failures() const;
   const proto::Split& get_split(uint32_t index) const { return catalog_.get_entry(index).split; }
+  uint32_t get_unmapped_count() const { return catalog_.get_unmapped_count(); }
+  bool is_mapped(uint64_t split_id) const {
+    return catalog_.get_entry(catalog_.find_split(split_id).value()).is_mapped;
+  }
   // Whether every split has a result or an input failure.
   bool has_read_all_splits() const;
   // Returns the share of the input's bytes that have been mapped.
   double compute_progress() const;
+
+  // Gives `failure` to the maps of a divided file that have no result, so that none of them runs.
+  void fail_file(uint32_t file_index, const proto::TaskFailure& failure);
 
   // Call once the job has its cuts, for which maps wait before their first write.
   void send_cuts();

@@ -17,12 +17,16 @@ using Kind = OutputOperation::Kind;
 std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
   uint64_t input_count = 0;
   uint64_t input_checksum = 0;
+  uint64_t record_bytes = 0;
   for (const auto& [split_id, split] : job.mapped_splits()) {
     for (const proto::RunSummary& run : split.runs()) {
       input_count += run.record_count();
       input_checksum += run.checksum();
+      record_bytes += run.size_bytes();
     }
   }
+  // Text may have headers, blank lines and rejected records, and lack its last terminator.
+  const uint64_t input_bytes = job.request().has_text_format() ? record_bytes : job.input_bytes();
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;
@@ -35,15 +39,16 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
     }
     previous_key = &file.last_key();
     record_count += file.record_count();
-    size_bytes += proto::get_record_bytes(file, job.request().record_size());
+    size_bytes += proto::get_record_bytes(file, job.request().record_size()) -
+                  job.request().text_format().header().size();
     checksum += file.checksum();
   }
-  if (record_count == input_count && size_bytes == job.input_bytes() && checksum == input_checksum)
+  if (record_count == input_count && size_bytes == input_bytes && checksum == input_checksum)
     return std::nullopt;
   return fmt::format(
       "output has record_count={} checksum={:016x} size_bytes={}, but input has record_count={} "
       "checksum={:016x} size_bytes={}",
-      record_count, checksum, size_bytes, input_count, input_checksum, job.input_bytes());
+      record_count, checksum, size_bytes, input_count, input_checksum, input_bytes);
 }
 
 void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {

@@ -122,10 +122,10 @@ Result<proto::PlanChange> PlanStage::create_plan_change(
   const bool force_map_merge = job_.context.get_options().force_map_merge;
   const auto preferred = get_worker_capacities(job_.cluster, job_.job.job_id());
   if (!preferred.empty() && preferred.size() < capacities.size()) {
-    auto change = partition::plan_job(job_.job, job_.layout, preferred, force_map_merge);
+    auto change = partition::plan_job(job_.job, job_.format, preferred, force_map_merge);
     if (change.ok()) return change;
   }
-  return partition::plan_job(job_.job, job_.layout, capacities, force_map_merge);
+  return partition::plan_job(job_.job, job_.format, capacities, force_map_merge);
 }
 
 void PlanStage::advance() {
@@ -153,9 +153,9 @@ void PlanStage::advance() {
 
 std::optional<proto::Plan> PlanStage::try_complete_plan(const partition::RankedRuns& runs) {
   const std::vector<partition::WorkerCapacity> capacities = get_worker_capacities(job_.cluster);
-  if (runs.record_count > 0 && capacities.empty()) return std::nullopt;
-  Result<proto::Plan> plan = partition::complete_plan(job_.job, job_.layout, capacities,
-                                                      runs.record_count, runs.names.size());
+  if (runs.unit_count > 0 && capacities.empty()) return std::nullopt;
+  Result<proto::Plan> plan = partition::complete_plan(
+      job_.job, job_.format, capacities, runs.unit_count, runs.names.size(), runs.max_row_bytes);
   if (!plan.ok()) {
     report_impossible_plan(plan.status());
     return std::nullopt;
@@ -195,7 +195,7 @@ void PlanStage::replan_local_job(uint64_t arena_bytes) {
   if (is_awaiting_workers()) return;
   if (proto::is_sealed(job)) {
     if (const std::optional<proto::Plan> plan = partition::try_shrink_plan(
-            job, job_.layout, arena_bytes, partition::rank_runs(job).names.size())) {
+            job, job_.format, arena_bytes, partition::rank_runs(job).names.size())) {
       proto::LogRecord record;
       *record.mutable_plan_change()->mutable_plan() = *plan;
       job_.context.update_job(job, std::move(record));
@@ -209,7 +209,7 @@ void PlanStage::replan_local_job(uint64_t arena_bytes) {
   proto::JobRecord unplanned_job = job;
   unplanned_job.clear_plan();
   const Result<proto::PlanChange> change =
-      partition::plan_job(unplanned_job, job_.layout, get_worker_capacities(job_.cluster));
+      partition::plan_job(unplanned_job, job_.format, get_worker_capacities(job_.cluster));
   if (!change.ok()) return report_impossible_plan(change.status());
   discard_plan(fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));
 }

@@ -19,6 +19,7 @@ proto::JobRecord merge_published_job(proto::JobRecord record, const proto::JobRe
   record.set_input_warning(published.input_warning());
   record.set_input_bytes(published.input_bytes());
   record.set_is_size_estimated(false);
+  if (published.has_record_counts()) *record.mutable_record_counts() = published.record_counts();
   record.set_stored_input_bytes(published.stored_input_bytes());
   record.set_submit_unix_ms(published.submit_unix_ms());
   record.set_end_unix_ms(published.end_unix_ms());

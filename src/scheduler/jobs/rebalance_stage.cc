@@ -41,15 +41,19 @@ partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
                                                     const RunTable& runs, const proto::Plan& plan,
                                                     uint64_t record_count, uint32_t run_count) {
   const uint64_t sample_bytes = compute_sample_bytes(runs, run_count);
+  const sort::RecordFormat& format = job.format;
+  const uint64_t key_size = format.has_rows()
+                                ? std::min<uint64_t>(plan.max_row_bytes(), sort::kMaxCutKeySize)
+                                : format.get_key_size();
   return {.record_count = record_count,
           .range_count = plan.range_count(),
           .window_capacity = plan.window_capacity(),
           .run_count = run_count,
-          .key_size = job.layout.get_key_size(),
-          .value_size = job.layout.get_first_field_size(),
-          .max_samples_per_round = sample_bytes / (job.layout.get_key_size() + kCutOverheadBytes),
-          .max_cuts_per_round =
-              partition::get_max_cut_count(plan.slot_bytes(), job.layout.get_key_size())};
+          .key_size = format.get_key_size(),
+          .value_size = format.has_rows() ? 0 : format.get_layout().get_first_field_size(),
+          .max_samples_per_round = sample_bytes / (key_size + kCutOverheadBytes),
+          .max_cuts_per_round = partition::get_max_cut_count(plan.slot_bytes(), key_size),
+          .max_row_bytes = plan.max_row_bytes()};
 }
 
 }  // namespace
@@ -117,7 +121,7 @@ bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>
     job_.context.record_event(
         job_.job, "rebalanced",
         fmt::format("query_rounds={} record_stride={} ranges={} windows={}", finished_round_count_,
-                    rebalancer_.get_record_stride(), parameters_.range_count, window_count));
+                    rebalancer_.get_record_stride(), ranges.size(), window_count));
     return true;
   }
   std::vector<uint32_t> outdated_indexes;

@@ -14,7 +14,8 @@ ReduceStage::ReduceStage(ExecutionContext& job)
     for (const proto::Window& window : job.job.ranges(index).windows()) {
       unit_count += window.unit_count();
     }
-    job.details.add_range_size_bytes(unit_count * job.layout.get_record_size());
+    job.details.add_range_size_bytes(unit_count * job.format.get_unit_size());
+    run_bytes_ += get_range_bytes(index);
     job.budget.add_task(get_range_bytes(index));
     if (job.job.accepted_files().contains(index)) {
       handle_range_accepted(index);
@@ -30,7 +31,7 @@ void ReduceStage::handle_range_accepted(uint32_t range_index) {
   job_.details.set_range_size_bytes(
       static_cast<int>(range_index),
       proto::get_record_bytes(job_.job.accepted_files().at(range_index),
-                              job_.layout.get_record_size()));
+                              job_.format.get_unit_size()));
 }
 
 std::optional<uint32_t> ReduceStage::find_task(const proto::Attempt& identity) const {
@@ -46,42 +47,45 @@ uint64_t ReduceStage::get_range_bytes(uint32_t range_index) const {
 
 TaskSet::Policy ReduceStage::create_policy() {
   const proto::JobRecord& job = job_.job;
-  return {.job_id = job.job_id(),
-          .kind = proto::REDUCE_TASK,
-          .memory = {job.plan().slot_bytes(), job.plan().output_buffer_bytes()},
-          .fill_task =
-              [&job](proto::Task& task) {
-                const uint32_t index = task.attempt().index();
-                task.mutable_attempt()->set_task_hash(partition::compute_range_hash(job, index));
-                *task.mutable_reduce()->mutable_range() = job.ranges(static_cast<int>(index));
-                task.mutable_reduce()->set_stored_fraction(
-                    static_cast<double>(job.shuffle_bytes()) / job.input_bytes());
-                task.mutable_reduce()->set_output_url(fmt::format(
-                    "{}/part-{:05}-{}{}", job.staging_url(), index, task.attempt().attempt_id(),
-                    proto::get_output_extension(job.request().compression())));
-                task.mutable_reduce()->set_range_count(job.ranges_size());
-                task.mutable_reduce()->set_compression(job.request().compression());
-              },
-          .rate_worker =
-              [this](const Worker& worker, uint32_t) {
-                return job_.cluster.health.get_health(worker.index).is_isolated
-                           ? Rating::kLastResort
-                           : Rating::kPreferred;
-              },
-          .occupies_host_cpus = [](const Worker&) { return true; },
-          .handle_start =
-              [this](Attempt& attempt, bool is_backup) {
-                const uint32_t index = attempt.identity.index();
-                job_.statistics.record_start(attempt, revoked_ranges_.contains(index), is_backup);
-                if (!started_ranges_.insert(index).second) {
-                  attempt.repeated_bytes = get_range_bytes(index);
-                }
-              },
-          .try_charge_budget =
-              [this](uint32_t index, bool is_trial) {
-                return job_.budget.try_charge(get_range_bytes(index), is_trial);
-              },
-          .balances_hosts = true};
+  return {
+      .job_id = job.job_id(),
+      .kind = proto::REDUCE_TASK,
+      .memory = {job.plan().slot_bytes(), job.plan().output_buffer_bytes()},
+      .fill_task =
+          [this, &job](proto::Task& task) {
+            const uint32_t index = task.attempt().index();
+            task.mutable_attempt()->set_task_hash(partition::compute_range_hash(job, index));
+            *task.mutable_reduce()->mutable_range() = job.ranges(static_cast<int>(index));
+            task.mutable_reduce()->set_stored_fraction(
+                static_cast<double>(job.shuffle_bytes()) /
+                (job_.format.has_rows() ? std::max<uint64_t>(run_bytes_, 1) : job.input_bytes()));
+            task.mutable_reduce()->set_output_url(fmt::format(
+                "{}/part-{:05}-{}{}", job.staging_url(), index, task.attempt().attempt_id(),
+                proto::get_output_extension(job.request().compression(),
+                                            job.request().text_format().kind())));
+            task.mutable_reduce()->set_header(job.request().text_format().header());
+            task.mutable_reduce()->set_range_count(job.ranges_size());
+            task.mutable_reduce()->set_compression(job.request().compression());
+          },
+      .rate_worker =
+          [this](const Worker& worker, uint32_t) {
+            return job_.cluster.health.get_health(worker.index).is_isolated ? Rating::kLastResort
+                                                                            : Rating::kPreferred;
+          },
+      .occupies_host_cpus = [](const Worker&) { return true; },
+      .handle_start =
+          [this](Attempt& attempt, bool is_backup) {
+            const uint32_t index = attempt.identity.index();
+            job_.statistics.record_start(attempt, revoked_ranges_.contains(index), is_backup);
+            if (!started_ranges_.insert(index).second) {
+              attempt.repeated_bytes = get_range_bytes(index);
+            }
+          },
+      .try_charge_budget =
+          [this](uint32_t index, bool is_trial) {
+            return job_.budget.try_charge(get_range_bytes(index), is_trial);
+          },
+      .balances_hosts = true};
 }
 
 void ReduceStage::rerun_range(uint32_t range_index) {

@@ -28,6 +28,7 @@ class ReduceStage final : public Stage {
 
   ExecutionContext& job_;
   TaskSet tasks_;
+  uint64_t run_bytes_ = 0;  // An estimate, before compression.
   std::set<uint32_t> started_ranges_;
   std::set<uint32_t> revoked_ranges_;
   std::set<WorkerIndex> isolated_workers_;

@@ -146,9 +146,10 @@ void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
   for (const proto::RunSummary& run : result.runs()) {
     provisional_runs.erase(run.name());
     entry.stored_bytes_by_run[run.name()] = run.stored_bytes();
-    entry.size_bytes += proto::get_record_bytes(run, job_.layout.get_record_size());
+    entry.size_bytes += proto::get_record_bytes(run, job_.format.get_unit_size());
     indexes_by_run_[run.name()] = index;
   }
+  if (job_.format.has_rows()) entry.size_bytes = result.text_bytes();
   job_.budget.resize_task(index, estimated_bytes, entry.size_bytes);
   input_bytes_ = input_bytes_ - estimated_bytes + entry.size_bytes;
   mapped_bytes_ += entry.size_bytes;

@@ -134,7 +134,7 @@ void RunRecovery::try_divide_split(uint32_t split_index) {
   const uint64_t split_hash = compute_map_hash(entry.split.id(), entry.version_hash);
   for (Segment& segment : divide_split(job_.job.mapped_splits().at(entry.split.id()),
                                        catalog_.get_extents(split_index).size(), *division.starts,
-                                       job_.layout.get_record_size())) {
+                                       job_.format.get_unit_size())) {
     const uint64_t task_hash =
         partition::IdentityHash(split_hash)
             .add_values({segment.get_first_run_index(), segment.run_names.size()})

@@ -114,6 +114,10 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_submit_unix_ms(job.submit_unix_ms());
   status.set_input_bytes(job.input_bytes());
   status.set_is_size_estimated(job.is_size_estimated());
+  if (job.has_record_counts()) {
+    status.set_record_count(job.record_counts().record_count());
+    status.set_rejected_record_count(job.record_counts().rejected_count());
+  }
   if (job.has_stored_input_bytes()) {
     status.set_stored_input_bytes(job.stored_input_bytes());
     status.set_stored_output_bytes(proto::sum_stored_output_bytes(job));

@@ -1,0 +1,61 @@
+// Decodes the extents of text files once and in order, and digests them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/sizes.h"
+#include "base/status.h"
+#include "input/read_options.h"
+#include "proto/job.pb.h"
+#include "sort/row.h"
+#include "storage/extents.h"
+#include "text/text_schema.h"
+
+namespace rangesort::input {
+
+// Rejected records travel in a map's result. This limit includes their messages.
+inline constexpr uint64_t kMaxRejectedBytesPerRead = 4 * kMiB;
+
+// An error of any method ends the read.
+class TextConsumer {
+ public:
+  virtual ~TextConsumer() = default;
+
+  // `hash` is XXH3-64 of row.record. The views are valid during the call.
+  virtual Status add_row(const sort::RowContent& row, uint64_t hash) = 0;
+
+  // As ReadCallbacks::end_extent. If a record has stopped the decoder, `content.text_part` has its
+  // fatal_defect, and `lacks_memory` is as in text::PartSummary.
+  virtual Status end_extent(int extent_index, proto::MappedSplit::Content content,
+                            const Status& status, bool lacks_memory) = 0;
+
+  // Until the next row or extent, the reader may keep `size_bytes` on the heap for a large record.
+  virtual Status reserve_heap(uint64_t /*size_bytes*/) { return {}; }
+  // Tells whether the reader now computes, or waits for bytes.
+  virtual void set_decoding(bool /*is_decoding*/) {}
+  // As in ReadCallbacks.
+  virtual Status set_progress(double /*fraction*/) { return {}; }
+};
+
+struct TextReadOptions {
+  DecompressionMemory memory;
+  bool checks_hashes = false;         // As in ReadOptions.
+  uint64_t max_bad_record_count = 0;  // In each extent.
+  // Where the first record of a part starts, in place of the guess.
+  std::optional<uint64_t> record_start_offset;
+};
+
+// `extents` are whole files, or one part of a raw file. The start of a part other than the first is
+// a guess, so its records and defects are real only if its predecessor has ended there. `buffer`
+// holds the bytes of one read.
+Status read_text_extents(const storage::ExtentList& extents, const text::RecordSyntax& syntax,
+                         const TextReadOptions& options, std::span<std::byte> buffer,
+                         TextConsumer& consumer);
+
+// Returns "line=L column=C: MESSAGE". `first_line` is the number of the first line of its part.
+std::string describe_bad_record(const proto::BadRecord& record, uint64_t first_line);
+
+}  // namespace rangesort::input

@@ -1,0 +1,28 @@
+#include "proto/text_parts.h"
+
+#include "proto/input_file.h"
+#include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
+
+namespace rangesort::proto {
+
+void visit_text_parts(
+    const JobRecord& job,
+    const std::function<void(const InputFile&, const TextPart&, uint64_t first_line)>& visit) {
+  const PinnedInputs inputs(job);
+  uint64_t line = 0;
+  for (const Split& split : job.splits()) {
+    const MappedSplit result = unpack_contents(job.mapped_splits().at(split.id()));
+    auto content = result.contents().begin();
+    for (uint32_t index = 0; index < split.file_count(); ++index) {
+      const InputFile& file = inputs.get_file(split.first_file_index() + index);
+      if (file.size_bytes() == 0 && !is_compressed(file)) continue;  // It has no extent.
+      const TextPart& part = (content++)->text_part();
+      if (split.offset_bytes() == 0) line = part.first_line();
+      visit(file, part, line);
+      line += part.line_count();
+    }
+  }
+}
+
+}  // namespace rangesort::proto

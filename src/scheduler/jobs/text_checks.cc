@@ -1,0 +1,69 @@
+#include "scheduler/jobs/text_checks.h"
+
+#include <bit>
+
+#include "input/text_reader.h"
+#include "proto/job_error.h"
+#include "proto/record_sizes.h"
+#include "proto/text_parts.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+// The state log holds the rejected records, and the coordinator publishes them from its memory.
+constexpr uint64_t kMaxRejectedBytes = 64 * kMiB;
+
+proto::JobError create_malformed_error(const std::string& url, std::string_view message) {
+  return proto::create_job_error(proto::ErrorCode::kInputMalformed,
+                                 fmt::format("input={}: {}", url, message), url);
+}
+
+}  // namespace
+
+std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
+                                                const proto::RecordCounts& counts) {
+  const proto::JobRequest& request = job.request();
+  const uint64_t max_count = request.input_options().max_bad_record_count();
+  // Then the key or the format is probably wrong.
+  const bool has_rejected_all = counts.record_count() == 0 && !request.allow_empty();
+  std::optional<proto::JobError> error;
+  uint64_t rejected_count = 0;
+  uint64_t rejected_bytes = 0;
+  uint64_t present_field_mask = 0;
+  proto::visit_text_parts(
+      job, [&](const proto::InputFile& file, const proto::TextPart& part, uint64_t first_line) {
+        present_field_mask |= part.present_field_mask();
+        for (const proto::BadRecord& record : part.rejected_records()) {
+          if (error) return;
+          rejected_bytes += record.ByteSizeLong() + file.url().size();
+          std::string limit;
+          if (++rejected_count > max_count) {
+            limit = fmt::format("more than --max-bad-records={}", max_count);
+          } else if (rejected_bytes > kMaxRejectedBytes) {
+            limit = fmt::format("above max_bytes={} with their messages", kMaxRejectedBytes);
+          } else if (has_rejected_all) {
+            limit = "and no others";
+          } else {
+            continue;
+          }
+          error = create_malformed_error(file.url(),
+                                         fmt::format("{}; the input has bad_record_count={}, {}",
+                                                     input::describe_bad_record(record, first_line),
+                                                     counts.rejected_count(), limit));
+        }
+      });
+  // A dataset's job may have only a few late records.
+  if (error || counts.record_count() == 0 || request.has_dataset()) return error;
+  const text::TextFormat format =
+      text::RecordSyntax::parse(proto::make_record_format(request)).value().format;
+  const size_t field_index = std::countr_one(present_field_mask);
+  if (field_index >= format.key.size()) return std::nullopt;
+  return create_malformed_error(
+      request.input_urls(0),
+      fmt::format("none of record_count={} has the key's field {}; check --key{}",
+                  counts.record_count(),
+                  text::format_field_name(format.key[field_index], format.get_key_naming()),
+                  format.kind == text::FormatKind::kLines ? " and --delimiter" : ""));
+}
+
+}  // namespace rangesort::scheduler
