@@ -234,6 +234,7 @@ void JobExecution::handle_worker_changed(const Worker& worker) {
 }
 
 void JobExecution::handle_worker_disconnected(const Worker& worker) {
+  job_.statistics.record_departure();
   if (maps_) maps_->handle_worker_lost(worker);
 }
 

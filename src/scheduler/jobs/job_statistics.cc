@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/status_builder.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -131,6 +132,7 @@ void JobStatistics::record_lost_worker() {
 
 void JobStatistics::record_progress(double progress) {
   progress_ = progress;
+  churn_.record_progress(context_.get_now(), progress, compute_job_progress(job_));
   if (context_.get_now() < next_sample_time_) return;
   estimator_.add_sample(context_.get_now(), progress);
   if (const std::optional<Duration> total_time = estimator_.estimate_duration(1)) {

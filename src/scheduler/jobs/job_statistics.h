@@ -4,6 +4,7 @@
 #include <string>
 
 #include "scheduler/cluster/cluster.h"
+#include "scheduler/jobs/churn_detector.h"
 #include "scheduler/jobs/progress_estimator.h"
 
 namespace rangesort::scheduler {
@@ -25,6 +26,9 @@ class JobStatistics {
   // `result` is null if the session ended.
   void record_end(const Attempt& attempt, const proto::TaskResult* result);
   void record_lost_worker();
+  // For each session that ends, also by a drain.
+  void record_departure() { churn_.record_departure(context_.get_now()); }
+  std::string describe_churn() const { return churn_.describe_churn(context_.get_now()); }
   // Call at each tick.
   void record_progress(double progress);
   // Call when the progress may include work that was done earlier, as after a takeover. The last
@@ -58,6 +62,7 @@ class JobStatistics {
   Instant phase_start_time_;
   double progress_ = 0;
   ProgressEstimator estimator_;
+  ChurnDetector churn_{context_.get_now()};
   Instant next_sample_time_;
   // The estimate of an earlier execution keeps the deadline warning, but gives no finish time.
   bool has_own_estimate_ = false;

@@ -215,6 +215,7 @@ std::string describe_blocked_job(const ExecutionContext& job,
     return "most workers cannot reach each other at their advertised addresses";
   }
   if (!job.shortage.empty() || job.needs_restart) return job.shortage;
+  if (std::string reason = job.statistics.describe_churn(); !reason.empty()) return reason;
   return describe_stalled_tasks(job.context.get_now(), task_sets);
 }
 

@@ -1,0 +1,61 @@
+// A job that loses workers faster than it recomputes their runs says so.
+
+#include <gmock/gmock.h>
+
+#include "scheduler/test_scenario.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+void set_map_duration(Scenario& scenario, Duration duration) {
+  for (ScenarioWorker& worker : scenario.workers) worker.map_duration = duration;
+}
+
+void replace_worker(Scenario& scenario, size_t index) {
+  scenario.kill_worker(index);
+  scenario.connect_worker(index);
+}
+
+TEST(ChurnTest, JobWithoutNetProgressIsBlockedUntilItAdvances) {
+  Scenario scenario(4);
+  set_map_duration(scenario, 20s);
+  // Each reduce waits for a lost run.
+  for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = Scenario::kNever;
+  for (size_t round = 0; round < 12; ++round) {
+    replace_worker(scenario, round % 4);
+    scenario.run_for(10s);
+    if (round >= 5) {
+      EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("workers keep being lost"));
+    }
+  }
+  ASSERT_GT(scenario.count_map_reruns(), 12);
+  const uint64_t range_count = scenario.get_status().reduces().completed();
+  for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = 2s;
+  scenario.run_for(2min);
+  ASSERT_GT(scenario.get_status().reduces().completed(), range_count);
+  EXPECT_EQ(scenario.get_status().blocked_reason(), "");
+}
+
+TEST(ChurnTest, LossesBetweenWhichTheJobAdvancesAreNoBlock) {
+  Scenario scenario(4);
+  for (size_t round = 0; round < 12; ++round) {
+    replace_worker(scenario, round % 4);
+    scenario.run_for(20s);
+    EXPECT_EQ(scenario.get_status().blocked_reason(), "");
+  }
+}
+
+TEST(ChurnTest, LongRecoveryFromOneLossOfManyWorkersIsNoBlock) {
+  Scenario scenario(8);
+  set_map_duration(scenario, 3min);
+  for (size_t index = 0; index < 4; ++index) replace_worker(scenario, index);
+  scenario.run_for(2min);
+  ASSERT_GE(scenario.count_map_reruns(), 8);
+  EXPECT_EQ(scenario.get_status().blocked_reason(), "");
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler
