@@ -345,3 +345,5 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [351](bug-351-hidden-data-with-a-suffix.md) | A hidden data file with the suffix of a description or a backup is skipped | fixed |
 | [352](bug-352-remote-path-becomes-a-directory.md) | A remote path such as `host:out` becomes a local directory | fixed |
 | [353](bug-353-unadopted-output-called-deleted.md) | Adoption calls an output in the root deleted | fixed |
+| [354](bug-354-inventory-exceeds-worker-memory.md) | A worker that reconnects after mapping many files exceeds its memory | fixed |
+| [355](bug-355-churn-has-no-blocked-reason.md) | A job that keeps losing workers has no `blocked_reason` | fixed |

@@ -7,6 +7,7 @@
 #include "compression/test_streams.h"
 #include "sort/checksum.h"
 #include "sort/test_records.h"
+#include "worker/run_inventory.h"
 #include "worker/test_task_fixture.h"
 
 namespace rangesort::worker {
@@ -43,8 +44,7 @@ class MapTaskTest : public TaskTest {
 
   std::set<uint64_t> read_stored_names() {
     std::set<uint64_t> names;
-    for (const run::RunSummary& run : runs_->read_inventory(kRunSetId, plan_).runs)
-      names.insert(run.name);
+    runs_->visit_runs(kRunSetId, plan_, [&](const auto& run) { names.insert(run.name); });
     return names;
   }
 
@@ -149,8 +149,8 @@ TEST_F(MapTaskTest, OnlyTheLastRunOfAVerifiedStreamHoldsTheSplit) {
   const proto::MappedSplit split = run_task(map).split();
   EXPECT_EQ(split.version_hash(), 9U);
   ASSERT_EQ(split.runs_size(), 2);
-  for (const run::RunSummary& summary : runs_->read_inventory(kRunSetId, plan_).runs) {
-    const proto::StoredRun run = describe_stored_run(summary);
+  const Inventory inventory = read_inventory(*runs_, kRunSetId, plan_);
+  for (const proto::StoredRun& run : inventory.message.runs()) {
     EXPECT_EQ(run.split_id(), split.split_id());
     EXPECT_EQ(run.split().SerializeAsString(),
               run.name() == split.runs(1).name() ? split.SerializeAsString() : "");

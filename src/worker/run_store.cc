@@ -121,28 +121,46 @@ std::vector<uint64_t> RunStore::get_run_set_ids() const {
   return run_set_ids;
 }
 
-RunStore::Inventory RunStore::read_inventory(uint64_t run_set_id,
-                                             const std::shared_ptr<const run::RunPlan>& plan) {
+RunStore::UnreadableRuns RunStore::visit_runs(
+    uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan,
+    const std::function<void(const run::RunSummary&)>& visit_run) {
   scratch_.follow_replaced_disks();
   adopt_runs();
   std::map<uint64_t, std::string> paths;
   if (const MutexLock lock(&mutex_); sets_.contains(run_set_id)) {
     for (const auto& [name, file] : sets_.at(run_set_id).files) paths[name] = file.get_path();
   }
-  Inventory inventory;
+  UnreadableRuns unreadable;
+  bool is_first = true;
   for (const auto& [name, path] : paths) {
     const auto reader = run::RunReader::open(path, plan, {name}, index_cache_);
     if (reader.ok()) {
-      if (inventory.runs.empty()) ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
-      inventory.runs.push_back((*reader)->get_summary());
+      if (std::exchange(is_first, false)) ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+      visit_run((*reader)->get_summary());
     } else if (is_transient_error(reader.status())) {
-      inventory.transient_error = reader.status();
-      ++inventory.unreadable_count;
+      unreadable.transient_error = reader.status();
+      ++unreadable.count;
     } else {
       discard_copy(run_set_id, name, path, reader.status());
     }
   }
-  return inventory;
+  return unreadable;
+}
+
+Result<run::RunSummary> RunStore::read_summary(uint64_t run_set_id, uint64_t run_name,
+                                               const std::shared_ptr<const run::RunPlan>& plan) {
+  std::string path;
+  {
+    const MutexLock lock(&mutex_);
+    const ScratchFile* const file = find_file(run_set_id, run_name);
+    if (file == nullptr) {
+      return make_error(StatusCode::kNotFound, "run_name={:016x} is not stored", run_name);
+    }
+    path = file->get_path();
+  }
+  RS_ASSIGN_OR_RETURN(const auto reader,
+                      run::RunReader::open(path, plan, {run_name}, index_cache_));
+  return reader->get_summary();
 }
 
 Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file) {

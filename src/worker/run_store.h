@@ -52,10 +52,10 @@ class RunStore final : public fetch::RunSource {
   };
   using RemovedRuns = std::vector<RemovedRun>;
 
-  struct Inventory {
-    std::vector<run::RunSummary> runs;
-    Status transient_error;  // Such as EMFILE. If not OK, `runs` lacks a run that may be complete.
-    size_t unreadable_count = 0;  // Of such runs.
+  // The runs that may be complete, but could not be read.
+  struct UnreadableRuns {
+    Status transient_error;  // Such as EMFILE.
+    size_t count = 0;
   };
 
   // Adopts the runs that earlier processes left in `scratch`, which must outlive the store.
@@ -70,9 +70,13 @@ class RunStore final : public fetch::RunSource {
 
   run::ReadCache& get_read_cache() { return read_cache_; }
 
-  // Returns the complete runs of a set, and deletes its other files. A later process counts the
+  // Visits the complete runs of a set, and deletes its other files. A later process counts the
   // retention of the set from this call.
-  Inventory read_inventory(uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan);
+  UnreadableRuns visit_runs(uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan,
+                            const std::function<void(const run::RunSummary&)>& visit_run);
+
+  Result<run::RunSummary> read_summary(uint64_t run_set_id, uint64_t run_name,
+                                       const std::shared_ptr<const run::RunPlan>& plan);
 
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
   Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);

@@ -220,8 +220,7 @@ class RunStoreTest : public ScratchSpaceTest {
 
   Names read_names(uint64_t run_set_id) {
     Names names;
-    for (const run::RunSummary& run : store_->read_inventory(run_set_id, plan_).runs)
-      names.push_back(run.name);
+    store_->visit_runs(run_set_id, plan_, [&](const auto& run) { names.push_back(run.name); });
     return names;
   }
 

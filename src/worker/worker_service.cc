@@ -21,8 +21,8 @@
 #include "sort/byte_hash.h"
 #include "sort/cut_message.h"
 #include "storage/retry_status.h"
-#include "worker/map_task.h"
 #include "worker/process_info.h"
+#include "worker/run_inventory.h"
 
 namespace rangesort::worker {
 namespace {
@@ -310,6 +310,9 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
     case Message::kAcknowledgedAttemptId:
       outbox_.acknowledge_result(message.acknowledged_attempt_id());
       break;
+    case Message::kSplitRequest:
+      send_split_results(message.split_request());
+      break;
     case Message::kRunDeletion:
       delete_runs(message.run_deletion());
       break;
@@ -389,7 +392,7 @@ void WorkerService::request_inventory() {
 void WorkerService::try_send_inventory() {
   if (!inventory_request_) return;
   InventoryRequest& request = *inventory_request_;
-  const RunStore::Inventory inventory = runs_->read_inventory(request.run_set_id, request.plan);
+  Inventory inventory = read_inventory(*runs_, request.run_set_id, request.plan);
   if (!inventory.transient_error.ok()) {
     if (++request.attempt_count > kMaxInventoryAttemptCount) {
       if (request.attempt_count >= kMaxLateInventoryAttemptCount) inventory_request_.reset();
@@ -400,16 +403,18 @@ void WorkerService::try_send_inventory() {
     if (request.attempt_count < kMaxInventoryAttemptCount) return;
   }
   proto::WorkerMessage message;
-  message.mutable_inventory()->set_run_set_id(request.run_set_id);
-  // If most runs are readable, the scratch works, and can take the reruns of the others.
-  if (inventory.unreadable_count >= inventory.runs.size()) {
-    message.mutable_inventory()->set_transient_error(get_message(inventory.transient_error));
-  }
-  for (const run::RunSummary& run : inventory.runs) {
-    *message.mutable_inventory()->add_runs() = describe_stored_run(run);
-  }
+  *message.mutable_inventory() = std::move(inventory.message);
   outbox_.add_message(std::move(message));
   if (inventory.transient_error.ok()) inventory_request_.reset();
+}
+
+void WorkerService::send_split_results(const proto::SplitRequest& request) {
+  if (!run_set_ || run_set_->get_id() != request.run_set_id()) return;
+  maintenance_thread_->post_work([this, request, plan = plan_] {
+    proto::WorkerMessage message;
+    *message.mutable_inventory() = read_split_results(*runs_, request, plan);
+    outbox_.add_message(std::move(message));
+  });
 }
 
 Status WorkerService::delete_scratch_data() {

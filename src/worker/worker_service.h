@@ -54,6 +54,7 @@ class WorkerService final : private SessionHandler {
   void deactivate_run_set();
   void request_inventory();
   void try_send_inventory();
+  void send_split_results(const proto::SplitRequest& request);
   Status delete_scratch_data();
   void delete_runs(const proto::RunDeletion& deletion);
 

@@ -7,7 +7,7 @@ import pytest
 from support.checker import check_output
 from support.http_api import HttpApi
 from support.process import wait_until
-from support.records import Job, make_records, write_records
+from support.records import Job, make_random_records, make_records, write_records
 
 MIB = 2**20
 
@@ -18,6 +18,44 @@ def create_mixed_job(storage, bulk_record_count, small_file_count):
     write_records(storage, "input/bulk", records[:bulk_record_count])
     write_records(storage, "input/small", records[bulk_record_count:], small_file_count)
     return Job(storage, records)
+
+
+def create_sketched_job(storage, file_count):
+    """Returns a job of files whose digests take about 550 bytes each."""
+    records = make_random_records(300 * file_count, 8)
+    write_records(storage, "input", records, file_count)
+    return Job(storage, records, key="0:8")
+
+
+def test_memory_limit_holds_when_the_holder_of_many_files_reconnects(cluster):
+    job = create_sketched_job(cluster.storage, 30_000)
+    [worker] = cluster.start(1, memory="32MiB")
+    prepared = cluster.run_job(job.replace(options=("--prepare",)))
+    peak_bytes = worker.get_peak_rss_bytes()
+    cluster.coordinators[0].restart()
+    cluster.run_job(job.replace(options=("--prepare",)))
+    assert worker.read_log().count("coordinator_connected") == 2
+    assert worker.get_peak_rss_bytes() <= min(peak_bytes + 8 * MIB, (32 + 32) * MIB)
+    assert cluster.run_job(job)["maps"]["attempts"] == prepared["maps"]["attempts"]
+    check_output(job)
+
+
+def test_results_beyond_one_message_are_adopted_after_a_takeover(cluster):
+    job = create_sketched_job(cluster.storage, 4096)
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator()
+    worker = cluster.start_worker(threads=8, memory="512MiB", faults=gate.make_rule("map.done"))
+    job_id = cluster.submit_job(job)
+    map_count = cluster.wait_for_status(job_id, lambda status: status["phase"] == "map")[
+        "maps"]["total"]
+    assert map_count >= 8
+    wait_until(lambda: worker.count_faults("map.done") == map_count, "all runs are stored")
+    coordinator.kill()
+    worker.restart(faults="map.done=sleep:1")
+    coordinator.start()
+    cluster.wait_for_job(job_id)
+    assert worker.count_faults("map.done") == map_count
+    check_output(job)
 
 
 @pytest.mark.large

@@ -287,6 +287,7 @@ void MapStage::handle_worker_lost(const Worker& worker) {
   runs_.remove_worker(worker.index);
   inventory_deadlines_.erase(worker.index);
   incomplete_inventories_.erase(worker.index);
+  split_request_indexes_.erase(worker.index);
 }
 
 // Reruns would need the same scratch, so they wait if it times out on most workers.
@@ -299,9 +300,17 @@ bool MapStage::is_awaiting_scratch() const {
 }
 
 void MapStage::handle_inventory(const Worker& worker, const proto::RunInventory& inventory) {
+  // A reply to an earlier stage does not stand for the inventory that this one awaits.
+  if (inventory.is_continuation() && !split_request_indexes_.erase(worker.index)) return;
   const size_t count = catalog_.add_stored_runs(worker, inventory.runs());
   // An inventory that no assignment waited for lists only runs that were written meanwhile.
   const bool was_awaited = inventory_deadlines_.erase(worker.index) > 0;
+  if (catalog_.exchange_results(worker, inventory)) {
+    split_request_indexes_.insert(worker.index);
+    if (was_awaited)
+      inventory_deadlines_[worker.index] = job_.context.get_now() + kPolicy.inventory_timeout;
+  }
+  if (inventory.is_continuation()) return;
   if (was_awaited && count > 0) {
     job_.context.record_event(job_.job, "runs_adopted",
                               fmt::format("worker_id={} run_count={}", worker.get_id(), count));

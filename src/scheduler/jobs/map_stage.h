@@ -140,6 +140,7 @@ class MapStage final : public Stage {
   Instant scratch_retry_time_;  // Set while a map fits nowhere.
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
+  std::set<WorkerIndex> split_request_indexes_;            // The workers whose reply to one is due.
   std::map<WorkerIndex, Instant> incomplete_inventories_;  // With the time of their arrival.
   std::string inventory_error_;                            // Of the last of those.
 };

@@ -115,6 +115,20 @@ size_t RunCatalog::add_stored_runs(
   return runs.size() - unused_names.size();
 }
 
+bool RunCatalog::exchange_results(const Worker& holder, const proto::RunInventory& inventory) {
+  for (const proto::MappedSplit& result : inventory.splits()) try_add_result(result);
+  auto message = std::make_shared<proto::CoordinatorMessage>();
+  proto::SplitRequest& request = *message->mutable_split_request();
+  request.set_run_set_id(inventory.run_set_id());
+  for (const RunName name : inventory.undescribed_run_names()) {
+    const std::optional<uint32_t> index = find_split_of_run(name);
+    if (index && !entries_[*index].is_mapped) request.add_run_names(name);
+  }
+  if (request.run_names().empty()) return false;
+  job_.context.add_effect(SendMessage{holder.session_id, std::move(message)});
+  return true;
+}
+
 bool RunCatalog::try_add_result(const proto::MappedSplit& result) {
   const std::optional<uint32_t> index = find_split(result.split_id());
   if (!index) return true;

@@ -43,6 +43,9 @@ class RunCatalog {
   // Returns the number of `runs` that the job has a use for.
   size_t add_stored_runs(const Worker& holder,
                          const google::protobuf::RepeatedPtrField<proto::StoredRun>& runs);
+  // Takes the results that follow an inventory, and asks `holder` for those of its others that the
+  // job lacks. Returns whether a reply is due.
+  bool exchange_results(const Worker& holder, const proto::RunInventory& inventory);
   // Logs the first result for the pinned versions. Returns false if the split has a result with
   // other runs, and `result` is for the same versions or ignored them.
   bool try_add_result(const proto::MappedSplit& result);

@@ -58,7 +58,7 @@ void RunRelocation::handle_worker_joined(Worker& worker) {
 }
 
 void RunRelocation::handle_inventory(const Worker& worker, const proto::RunInventory& inventory) {
-  if (tasks_ || inventory.run_set_id() != run_set_id_) return;
+  if (tasks_ || inventory.run_set_id() != run_set_id_ || inventory.is_continuation()) return;
   inventory_deadlines_.erase(worker.index);
   for (const proto::StoredRun& run : inventory.runs()) {
     run_names_by_worker_[worker.index].push_back(run.name());
