@@ -1,7 +1,7 @@
 // Usage: overlap_benchmark [FILE_COUNT [RECORD_COUNT]]
 // Without arguments, prints how often the overlap rule refuses random pairs of each kind, with
-// today's digests and with those of release 1.3. Otherwise prints the time of the index for that
-// many distinct files, with and without a common header and filler.
+// sketches of 64 entries, with extra entries, and with the digests of release 1.3. Otherwise prints
+// the time of the index for that many distinct files, with and without a common header and filler.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -17,6 +17,8 @@ namespace rangesort::provenance {
 namespace {
 
 constexpr int kPairCount = 20'000;
+// The sketch fraction is this count, divided by that of the original's records.
+constexpr double kOriginalEntryCount = 32;
 
 class PairGenerator {
  public:
@@ -41,10 +43,11 @@ class PairGenerator {
     add_kinds("copy: prepended_ratio", {2, 10}, [&](const Records& file, double ratio) {
       return Pair(file, join_records({draw_part(file, ratio - 1), file}));
     });
-    add_kinds("copy: embedded_ratio", {2, 3, 4, 8}, [&](const Records& file, double ratio) {
-      return Pair(file, join_records({draw_part(file, (ratio - 1) / 2), file,
-                                      draw_part(file, (ratio - 1) / 2)}));
-    });
+    add_kinds("copy: embedded_ratio", {2, 3, 4, 8, 30, 100},
+              [&](const Records& file, double ratio) {
+                return Pair(file, join_records({draw_part(file, (ratio - 1) / 2), file,
+                                                draw_part(file, (ratio - 1) / 2)}));
+              });
     add_kinds("copy: reordered, corrected_fraction", {0.1, 0.25},
               [&](const Records& file, double fraction) {
                 return Pair(file, shuffle_records(correct_records(file, fraction)));
@@ -91,6 +94,12 @@ class PairGenerator {
           return Pair(file,
                       join_records({draw_part(file, 1 + 3 * draw_fraction() - fraction), block}));
         });
+    add_kinds("distinct: in 10 times, block_fraction", {0.25, 0.4},
+              [&](const Records& file, double fraction) {
+                return Pair(file,
+                            join_records({draw_part(file, 4), correct_records(file, 1 - fraction),
+                                          draw_part(file, 5)}));
+              });
     add_kinds("distinct: shared_fraction", {0.1, 0.25}, [&](const Records& file, double fraction) {
       return Pair(file, shuffle_records(correct_records(file, 1 - fraction)));
     });
@@ -131,22 +140,31 @@ class PairGenerator {
   std::mt19937_64 random_;
 };
 
+int count_refusal(const proto::SourceFile& left, const proto::SourceFile& right) {
+  return static_cast<int>(compare_sources(left, right) != Relation::kDifferent);
+}
+
 void print_refusal_rates() {
   PairGenerator generator;
   for (const auto& [name, make_pair] : generator.list_kinds()) {
     int refused_count = 0;
+    int extra_count = 0;
     int legacy_count = 0;
     for (int index = 0; index < kPairCount; ++index) {
-      const auto [left_records, right_records] = make_pair(generator.draw_original());
+      const Records original = generator.draw_original();
+      const auto [left_records, right_records] = make_pair(original);
       const proto::SourceFile left = make_source(left_records, 0);
       const proto::SourceFile right = make_source(right_records, 1);
-      refused_count += static_cast<int>(compare_sources(left, right) != Relation::kDifferent);
-      legacy_count += static_cast<int>(
-          compare_sources(convert_to_legacy_source(left), convert_to_legacy_source(right)) !=
-          Relation::kDifferent);
+      const double fraction = kOriginalEntryCount / original.size();
+      refused_count += count_refusal(left, right);
+      extra_count += count_refusal(make_source(left_records, 0, fraction),
+                                   make_source(right_records, 1, fraction));
+      legacy_count +=
+          count_refusal(convert_to_legacy_source(left), convert_to_legacy_source(right));
     }
-    fmt::print("{:48} refused_percent={:7.3f} legacy_percent={:7.3f}\n", name,
-               100.0 * refused_count / kPairCount, 100.0 * legacy_count / kPairCount);
+    fmt::print("{:48} refused_percent={:7.3f} extra_percent={:7.3f} legacy_percent={:7.3f}\n", name,
+               100.0 * refused_count / kPairCount, 100.0 * extra_count / kPairCount,
+               100.0 * legacy_count / kPairCount);
   }
 }
 

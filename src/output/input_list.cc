@@ -28,6 +28,10 @@ constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes(
 constexpr uint64_t kMaxListDocumentBytes = kMaxDocumentBytes + kMaxElementCount * 253;
 // Other samples take 1,400 bytes for 100 million records, so a longer list has only legacy digests.
 constexpr uint64_t kMaxSketchCount = 300'000;
+// A merge inherits the extra entries of each night's sketches. These take 45 MB.
+constexpr uint64_t kMaxExtraEntryCount = 8 << 20;
+
+enum class Samples : uint8_t { kLegacy, kBaseSketch, kWholeSketch };
 
 // By the values of RecordTerminator, SkippedFile::Reason and DuplicatePolicy.
 constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
@@ -39,19 +43,22 @@ using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
 using HashList = google::protobuf::RepeatedField<uint32_t>;
 
-std::string encode_base64_hashes(const HashList& hashes) {
+std::string encode_base64_hashes(std::span<const uint32_t> hashes) {
   return absl::Base64Escape(
       {reinterpret_cast<const char*>(hashes.data()), hashes.size() * sizeof(uint32_t)});
 }
 
-void encode_digest(const proto::ContentDigest& digest, OutputJson& element) {
+void encode_digest(const proto::ContentDigest& digest, Samples samples, OutputJson& element) {
   element["checksum"] = format_checksum(digest.checksum());
   if (digest.record_count() > 0) element["record_count"] = digest.record_count();
   element["ordered_checksum"] = format_checksum(digest.ordered_checksum());
   element["first_record_checksum"] = format_checksum(digest.first_record_checksum());
   if (!provenance::is_legacy_digest(digest)) {
-    element["sketch"] = encode_base64_hashes(digest.sketch());
-    element["segment_hashes"] = encode_base64_hashes(digest.segment_hashes());
+    element["sketch"] = encode_base64_hashes(samples == Samples::kWholeSketch
+                                                 ? provenance::make_span(digest.sketch())
+                                                 : provenance::get_base_sketch(digest));
+    element["segment_hashes"] =
+        encode_base64_hashes(provenance::make_span(digest.segment_hashes()));
   } else if (!digest.head_hashes().empty()) {
     element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest.head_hashes(), ""));
   }
@@ -64,7 +71,7 @@ void encode_digest(const proto::ContentDigest& digest, OutputJson& element) {
 }
 
 template <typename File>
-OutputJson encode_file(const File& file, bool keeps_sketch) {
+OutputJson encode_file(const File& file, Samples samples) {
   OutputJson element = {{"url", encode_bytes(file.url())},
                         {"size_bytes", proto::get_stored_bytes(file)},
                         {"version", encode_bytes(file.version())}};
@@ -77,9 +84,9 @@ OutputJson encode_file(const File& file, bool keeps_sketch) {
     element[std::string(find_hash_algorithm(hash.size()).value())] = absl::BytesToHexString(hash);
   }
   if (file.has_digest()) {
-    encode_digest(
-        keeps_sketch ? file.digest() : provenance::convert_to_legacy_digest(file.digest()),
-        element);
+    encode_digest(samples == Samples::kLegacy ? provenance::convert_to_legacy_digest(file.digest())
+                                              : file.digest(),
+                  samples, element);
   }
   return element;
 }
@@ -145,10 +152,9 @@ StreamedArray stream_strings(std::string_view name, Strings& strings) {
           [&strings](const JsonField& element) { strings.Add(element.get_bytes()); }};
 }
 
-void add_provenance(const proto::Provenance& provenance, bool keeps_sketches,
-                    DocumentWriter& writer) {
+void add_provenance(const proto::Provenance& provenance, Samples samples, DocumentWriter& writer) {
   writer.add_array("inherited_sources", provenance.inherited_sources_size(), [&](size_t index) {
-    return encode_file(provenance.inherited_sources(static_cast<int>(index)), keeps_sketches);
+    return encode_file(provenance.inherited_sources(static_cast<int>(index)), samples);
   });
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
@@ -162,7 +168,7 @@ void add_provenance(const proto::Provenance& provenance, bool keeps_sketches,
   if (provenance.skipped_copies().empty()) return;
   writer.add_array("skipped_copies", provenance.skipped_copies_size(), [&](size_t index) {
     const proto::SkippedCopy& copy = provenance.skipped_copies(static_cast<int>(index));
-    OutputJson element = encode_file(copy.file(), keeps_sketches);
+    OutputJson element = encode_file(copy.file(), samples);
     element["output"] = encode_bytes(copy.output_url());
     return element;
   });
@@ -190,6 +196,17 @@ void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
                       : static_cast<proto::SkippedFile::Reason>(name - kSkipReasonNames.begin()));
 }
 
+Samples select_samples(const auto& files, const proto::Provenance& provenance) {
+  if (files.size() + provenance.inherited_sources_size() > kMaxSketchCount) return Samples::kLegacy;
+  uint64_t extra_count = 0;
+  const auto add_file = [&](const auto& file) {
+    extra_count += std::max(file.digest().sketch_size() - provenance::kSketchSize, 0);
+  };
+  for (const proto::InputFile& file : files) add_file(file);
+  for (const proto::SourceFile& file : provenance.inherited_sources()) add_file(file);
+  return extra_count > kMaxExtraEntryCount ? Samples::kBaseSketch : Samples::kWholeSketch;
+}
+
 std::string serialize_files(const auto& files, const proto::InputOptions& options,
                             const proto::Provenance* provenance, const std::string& output_url) {
   DocumentWriter writer;
@@ -212,12 +229,11 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
     add_strings("transient_exclude", options.transient_exclude_patterns(), writer);
     add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   }
-  const bool keeps_sketches =
-      files.size() + (provenance != nullptr ? provenance->inherited_sources_size() : 0) <=
-      kMaxSketchCount;
+  const Samples samples = select_samples(
+      files, provenance != nullptr ? *provenance : proto::Provenance::default_instance());
   writer.add_array("files", files.size(), [&](size_t index) {
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
-    OutputJson element = encode_file(file, keeps_sketches);
+    OutputJson element = encode_file(file, samples);
     if (proto::is_compressed(file)) {
       element["compression"] = file.compression() == proto::COMPRESSION_GZIP ? "gzip" : "zstd";
     }
@@ -226,7 +242,7 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
     }
     return element;
   });
-  if (provenance != nullptr) add_provenance(*provenance, keeps_sketches, writer);
+  if (provenance != nullptr) add_provenance(*provenance, samples, writer);
   return std::move(writer).finish_with_checksum(kChecksumName);
 }
 

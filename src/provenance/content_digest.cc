@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 #include "provenance/legacy_digest.h"
@@ -58,26 +59,45 @@ Segment find_segment(uint64_t record_index) {
   return {index, decode_float_maximum(index, kSegmentFractionBits)};
 }
 
-void add_sketch_entry(uint32_t entry, HashList& sketch) {
+void limit_extra_entries(proto::ContentDigest& digest, uint32_t max_entry) {
+  digest.set_max_extra_entry(std::min(digest.max_extra_entry(), max_entry));
+  HashList& sketch = *digest.mutable_sketch();
+  while (sketch.size() > kSketchSize && *sketch.rbegin() > max_entry) sketch.RemoveLast();
+}
+
+// Returns the largest entry that may still change the sketch.
+uint32_t get_max_entry(const proto::ContentDigest& digest) {
+  if (digest.sketch_size() < kSketchSize) return UINT32_MAX;
+  const uint32_t last_entry = *digest.sketch().rbegin() | kRepeatedRecordFlag;
+  return digest.sketch_size() < kMaxSketchSize ? std::max(last_entry, digest.max_extra_entry())
+                                               : last_entry;
+}
+
+void add_sketch_entry(uint32_t entry, proto::ContentDigest& digest) {
+  if (entry > get_max_entry(digest)) return;
+  HashList& sketch = *digest.mutable_sketch();
   const auto position = std::ranges::lower_bound(sketch, entry & ~kRepeatedRecordFlag);
-  const auto index = position - sketch.begin();
   if (position != sketch.end() && (*position ^ entry) <= kRepeatedRecordFlag) {
     *position |= kRepeatedRecordFlag;
-  } else if (index < kSketchSize) {
-    if (sketch.size() < kSketchSize) sketch.Add(0);
-    std::shift_right(sketch.begin() + index, sketch.end(), 1);
-    sketch[static_cast<int>(index)] = entry;
+    return;
   }
+  const auto index = position - sketch.begin();
+  const bool is_full =
+      sketch.size() == kMaxSketchSize ||
+      (sketch.size() == kSketchSize && *sketch.rbegin() > digest.max_extra_entry());
+  if (!is_full) sketch.Add(0);
+  std::shift_right(sketch.begin() + index, sketch.end(), 1);
+  sketch[static_cast<int>(index)] = entry;
 }
 
 // The sketch orders hashes by their low half first, as segments do. So one comparison shows that a
 // record changes neither. Returns the largest low half that may still change one.
-[[gnu::noinline]] uint32_t sample_hash(uint64_t hash, uint32_t& segment_hash, HashList& sketch) {
+[[gnu::noinline]] uint32_t sample_hash(uint64_t hash, uint32_t& segment_hash,
+                                       proto::ContentDigest& digest) {
   segment_hash = std::min(segment_hash, static_cast<uint32_t>(hash));
-  add_sketch_entry(encode_float(std::rotl(hash, 32), kSketchFractionBits) << 1, sketch);
-  if (sketch.size() < kSketchSize) return UINT32_MAX;
-  const uint64_t max_value =
-      decode_float_maximum(sketch[kSketchSize - 1] >> 1, kSketchFractionBits);
+  add_sketch_entry(encode_float(std::rotl(hash, 32), kSketchFractionBits) << 1, digest);
+  if (digest.sketch_size() < kSketchSize) return UINT32_MAX;
+  const uint64_t max_value = decode_float_maximum(get_max_entry(digest) >> 1, kSketchFractionBits);
   return std::max(segment_hash, static_cast<uint32_t>(max_value >> 32));
 }
 
@@ -115,7 +135,7 @@ uint64_t add_record_hashes(proto::ContentDigest& digest, uint64_t first_index,
       checksum += hash;
       ordered_checksum += mix_bits(hash + kIndexMultiplier * (first_index + count));
       if (static_cast<uint32_t>(hash) <= max_sampled_hash) [[unlikely]] {
-        max_sampled_hash = sample_hash(hash, segment_hash, *digest.mutable_sketch());
+        max_sampled_hash = sample_hash(hash, segment_hash, digest);
       }
     }
   }
@@ -131,6 +151,20 @@ uint64_t add_record_hashes(proto::ContentDigest& digest, uint64_t first_index,
 }
 
 }  // namespace
+
+// See journal/bug-053-grown-copies.md for the cost.
+double compute_sketch_fraction(double record_count) {
+  constexpr double kMaxEntryCount = 1 << 20;
+  return std::min(16 * std::sqrt(record_count), kMaxEntryCount) / std::max(record_count, 1.0);
+}
+
+void set_sketch_fraction(proto::ContentDigest& digest, double fraction) {
+  if (!(fraction > 0)) return;
+  const uint64_t max_hash =
+      fraction < 1 ? static_cast<uint64_t>(std::ldexp(fraction, 64)) : UINT64_MAX;
+  digest.set_max_extra_entry(encode_float(max_hash, kSketchFractionBits) << 1 |
+                             kRepeatedRecordFlag);
+}
 
 uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
                        uint32_t record_size, uint64_t first_index) {
@@ -160,7 +194,7 @@ void TextDigester::add_record(uint64_t hash, uint64_t offset) {
   next_segment_start_ = segment.last_record_index + 1;
   HashList& hashes = *digest_.mutable_segment_hashes();
   hashes.Resize(static_cast<int>(segment.index + 1), UINT32_MAX);
-  max_sampled_hash_ = sample_hash(hash, *hashes.rbegin(), *digest_.mutable_sketch());
+  max_sampled_hash_ = sample_hash(hash, *hashes.rbegin(), digest_);
 }
 
 void TextDigester::add_rejected_record(uint64_t hash, uint64_t offset) {
@@ -194,7 +228,8 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
     total.mutable_body_hashes()->MergeFrom(legacy_next.body_hashes());
     return;
   }
-  for (const uint32_t entry : next.sketch()) add_sketch_entry(entry, *total.mutable_sketch());
+  limit_extra_entries(total, next.max_extra_entry());
+  for (const uint32_t entry : next.sketch()) add_sketch_entry(entry, total);
   uint32_t segment_index = next.first_segment_index();
   for (const uint32_t hash : next.segment_hashes()) {
     uint32_t& segment_hash = find_or_add_segment(segment_index++, total);
@@ -205,6 +240,7 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
 void finish_digest(proto::ContentDigest& digest) {
   digest.set_tail_checksum(get_tail_checksum(digest));
   digest.clear_tail_hashes();
+  digest.clear_max_extra_entry();
   // The head of such a file has all its records, so a sketch would add nothing.
   if (!is_legacy_digest(digest) &&
       std::cmp_less_equal(digest.segment_hashes_size(), kHeadRecordCount)) {

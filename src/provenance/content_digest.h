@@ -3,6 +3,7 @@
 // cannot change; see "Input list" in docs/formats.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -13,8 +14,10 @@
 namespace rangesort::provenance {
 
 // The sketch samples the distinct records uniformly, wherever they are: it has the smallest values
-// that their hashes give, in increasing order.
+// that their hashes give, in increasing order. A large file may have extra ones; see
+// set_sketch_fraction.
 inline constexpr int kSketchSize = 64;
+inline constexpr int kMaxSketchSize = 4096;
 
 // The lowest bit of an entry of the sketch. The other bits are its value.
 inline constexpr uint32_t kRepeatedRecordFlag = 1;
@@ -33,6 +36,19 @@ inline std::span<const uint32_t> make_span(
   return {hashes.data(), static_cast<size_t>(hashes.size())};
 }
 
+// Returns the sketch without its extra entries, which depend on the job.
+inline std::span<const uint32_t> get_base_sketch(const proto::ContentDigest& digest) {
+  return make_span(digest.sketch()).first(std::min(digest.sketch_size(), kSketchSize));
+}
+
+// Returns the sketch fraction for a job with about `record_count` records. Its extra entries are
+// then about 16 times the square root of that count, and at most a million.
+double compute_sketch_fraction(double record_count);
+
+// Lets the sketch grow to about `fraction` of the distinct records. It then has a sample of a file
+// of over 20 / `fraction` records that lies anywhere in this one. Requires: `digest` is empty.
+void set_sketch_fraction(proto::ContentDigest& digest, double fraction);
+
 // Adds `records`, which start at `first_index` of their file. Returns their
 // compute_record_checksum. Requires: `digest` is empty, or ends at `first_index`.
 uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
@@ -42,7 +58,9 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
 // records precede it, so a record's segment is chosen by its offset, except in the file's head.
 class TextDigester {
  public:
-  explicit TextDigester(bool starts_file) : starts_file_(starts_file) {}
+  explicit TextDigester(bool starts_file, double sketch_fraction = 0) : starts_file_(starts_file) {
+    set_sketch_fraction(digest_, sketch_fraction);
+  }
 
   // `hash` is XXH3-64 of the record, and `offset` counts from the end of the file's header.
   void add_record(uint64_t hash, uint64_t offset);
@@ -65,8 +83,8 @@ inline bool has_no_records(const proto::SourceFile& file) {
 }
 
 // Extends `total`, which starts at the start of its file, by the next extent. The result is
-// independent of the division, unless a release up to 1.3 has computed a part; see legacy_digest.h.
-// Requires: neither is empty or finished.
+// that of the smaller sketch fraction, and independent of the division, unless a release up to 1.3
+// has computed a part; see legacy_digest.h. Requires: neither is empty or finished.
 void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next);
 
 // Drops what only add_to_digest and append_digest need. Requires: `digest` is of a whole file.

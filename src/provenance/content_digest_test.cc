@@ -5,9 +5,11 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 #include <set>
 
+#include "provenance/overlap.h"
 #include "provenance/test_sources.h"
 #include "sort/checksum.h"
 
@@ -22,8 +24,10 @@ uint32_t hash_record(uint64_t record) { return XXH3_64bits(&record, kRecordSize)
 
 // Adds the records from `begin_index` to `end_index` in blocks of random sizes.
 proto::ContentDigest compute_extent_digest(const Records& records, size_t begin_index,
-                                           size_t end_index, std::mt19937& random) {
+                                           size_t end_index, double sketch_fraction,
+                                           std::mt19937& random) {
   proto::ContentDigest digest;
+  set_sketch_fraction(digest, sketch_fraction);
   for (size_t index = begin_index; index < end_index;) {
     const size_t count = std::min<size_t>(random() % 40, end_index - index);
     const auto block = std::as_bytes(std::span(records).subspan(index, count));
@@ -34,13 +38,17 @@ proto::ContentDigest compute_extent_digest(const Records& records, size_t begin_
   return digest;
 }
 
-// Each extent is converted with a probability of `legacy_percent`. Sets `has_legacy_part`.
+// Each extent is converted with a probability of `legacy_percent`. Sets `has_legacy_part`. Only the
+// last extent has a sketch fraction as small as `sketch_fraction`.
 proto::ContentDigest compute_divided_digest(const Records& records, uint32_t legacy_percent,
-                                            std::mt19937& random, bool& has_legacy_part) {
+                                            double sketch_fraction, std::mt19937& random,
+                                            bool& has_legacy_part) {
   proto::ContentDigest total;
   for (size_t index = 0; index < records.size();) {
     const size_t end_index = std::min(records.size(), index + 1 + random() % (2 * index + 20));
-    proto::ContentDigest digest = compute_extent_digest(records, index, end_index, random);
+    const double fraction = sketch_fraction * (end_index == records.size() ? 1 : 1 + random() % 3);
+    proto::ContentDigest digest =
+        compute_extent_digest(records, index, end_index, fraction, random);
     if (random() % 100 < legacy_percent) {
       digest = convert_to_legacy_digest(digest);
       has_legacy_part = true;
@@ -55,13 +63,14 @@ proto::ContentDigest compute_divided_digest(const Records& records, uint32_t leg
 TEST(ContentDigestTest, IsIndependentOfTheDivisionIntoExtentsAndBlocks) {
   std::mt19937 random(1);
   for (int round = 0; round < 500; ++round) {
-    Records records(1 + random() % (10 * round + 1));
+    Records records(1 + random() % (40 * round + 1));
+    const double sketch_fraction = round % 3 == 0 ? 0 : std::ldexp(1, -(round % 7));
     const uint64_t value_count = uint64_t{1} << random() % 16;
     for (uint64_t& record : records) record = random() % value_count;
     bool has_legacy_part = false;
     const proto::ContentDigest digest =
-        compute_divided_digest(records, round % 2 * 20, random, has_legacy_part);
-    const proto::SourceFile whole = make_source(records, 0);
+        compute_divided_digest(records, round % 2 * 20, sketch_fraction, random, has_legacy_part);
+    const proto::SourceFile whole = make_source(records, 0, sketch_fraction);
     ASSERT_EQ(digest.DebugString(),
               (has_legacy_part ? convert_to_legacy_source(whole) : whole).digest().DebugString())
         << "round=" << round;
@@ -92,6 +101,23 @@ TEST(ContentDigestTest, SketchIsThatOfTheRecordsWithTheSmallestHashes) {
     expected_sketch.push_back(single.sketch(0) | (record < 50'000 ? kRepeatedRecordFlag : 0));
   }
   EXPECT_THAT(make_source(records, 0).digest().sketch(), ElementsAreArray(expected_sketch));
+}
+
+TEST(ContentDigestTest, SketchGrowsToItsFractionWithinBounds) {
+  const Records records = make_records(0, 100'000);
+  const auto make_sketch = [&](double fraction) {
+    return make_source(records, 0, fraction).digest().sketch();
+  };
+  EXPECT_EQ(make_sketch(0.0001).size(), kSketchSize);
+  EXPECT_NEAR(make_sketch(0.01).size(), 1000, 100);
+  const auto largest = make_sketch(2);
+  ASSERT_EQ(largest.size(), kMaxSketchSize);
+  for (const double fraction : {0.0, 0.01}) {
+    const auto sketch = make_sketch(fraction);
+    EXPECT_THAT(sketch, ElementsAreArray(largest.data(), sketch.size()));
+    EXPECT_EQ(compare_sources(make_source(records, 0, fraction), make_source(records, 1, 2)),
+              Relation::kEqual);
+  }
 }
 
 TEST(ContentDigestTest, LegacyDigestHasTheHashesThatRelease13Recorded) {

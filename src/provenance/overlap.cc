@@ -40,6 +40,11 @@ struct SketchSample {
   int absent_count = 0;
   // Present, and repeated in neither file. Filler and records from a small set of values repeat.
   int unique_count = 0;
+
+  bool has_unique_share(double min_share) const {
+    return unique_count >= kMinSharedSketchCount &&
+           unique_count >= min_share * (present_count + absent_count);
+  }
 };
 
 SketchSample sample_sketch(Hashes sketch, Hashes other_sketch) {
@@ -48,7 +53,7 @@ SketchSample sample_sketch(Hashes sketch, Hashes other_sketch) {
   auto other = other_sketch.begin();
   for (const uint32_t entry : sketch) {
     while (other != other_sketch.end() && (*other | kRepeatedRecordFlag) < entry) ++other;
-    if (other == other_sketch.end() && other_sketch.size() == kSketchSize) break;
+    if (other == other_sketch.end() && other_sketch.size() >= kSketchSize) break;
     if (other == other_sketch.end() || (*other ^ entry) > kRepeatedRecordFlag) {
       ++sample.absent_count;
       continue;
@@ -116,8 +121,11 @@ bool is_prefix(const proto::SourceFile& file, const proto::SourceFile& other) {
 bool is_contained(const proto::SourceFile& file, const proto::SourceFile& other) {
   const SketchSample sample =
       sample_sketch(make_span(file.digest().sketch()), make_span(other.digest().sketch()));
-  if (sample.unique_count >= kMinSharedSketchCount &&
-      2 * sample.unique_count >= sample.present_count + sample.absent_count) {
+  // Extra entries give many more pairs a small sample, in which a reference block may be a
+  // majority.
+  if (sample.has_unique_share(0.75) ||
+      sample_sketch(get_base_sketch(file.digest()), get_base_sketch(other.digest()))
+          .has_unique_share(0.5)) {
     return true;
   }
   if (sample.absent_count >= sample.present_count + kRefutationMargin) return false;
@@ -142,7 +150,7 @@ Relation compare_sources(const proto::SourceFile& left, const proto::SourceFile&
   if (left.size_bytes() == right.size_bytes() &&
       left.digest().checksum() == right.digest().checksum() &&
       (is_legacy_digest(left.digest()) || is_legacy_digest(right.digest()) ||
-       std::ranges::equal(left.digest().sketch(), right.digest().sketch()))) {
+       std::ranges::equal(get_base_sketch(left.digest()), get_base_sketch(right.digest())))) {
     return Relation::kEqual;
   }
   // NOLINTNEXTLINE(readability-suspicious-call-argument): both directions count.

@@ -43,6 +43,17 @@ def test_copy_of_a_source_is_pending_until_it_is_named(nights, day, change):
     nights.check_complete()
 
 
+@pytest.mark.parametrize("is_original_first", [True, False])
+def test_day_and_the_month_that_has_it_in_its_middle_overlap(nights, is_original_first):
+    month = make_scans(60_000)
+    first, second = [month[30_000:32_000], month][::1 if is_original_first else -1]
+    nights.expected_files["first"] = nights.deliver_file(f"{DAYS[0]}/a.dat", first)
+    nights.run_sync()
+    nights.expected_files["new"] = nights.deliver_file(f"{DAYS[1]}/new.dat", make_scans(16))
+    check_copies_are_pending(nights, {f"{DAYS[1]}/b.dat.gz": second})
+    nights.check_expected_files()
+
+
 @pytest.mark.all_storages
 def test_changed_copies_of_a_range_are_pending_until_they_are_kept(nights):
     records = sort_night_and_read_range(nights)

@@ -19,6 +19,8 @@ FILLER = np.repeat(BEFORE[:1], 2100, axis=0)
 COPIES = {
     "grown at its start": ([SHARED], [LARGE, SHARED]),
     "grown at both ends": ([SHARED], [BEFORE[:50], SHARED, AFTER[:50]]),
+    "in the middle of 20 times as much": ([LARGE[90_000:100_000]], [LARGE]),
+    "among 20 times as much": ([LARGE[::20]], [LARGE[::-1]]),
     "grown after filler": ([FILLER, SHARED], [FILLER, SHARED, AFTER]),
     "corrected and reversed": ([LARGE], [LARGE[:1000:-1], AFTER]),
     "last 16 records": ([LARGE], [LARGE[-16:]])}
@@ -45,7 +47,20 @@ def test_copy_is_refused_unless_it_is_named(tree, case):
     tree.sort(["in"], "kept", paths, ["--duplicate-files", "keep"])
 
 
-@pytest.mark.parametrize("case", ["grown at its start", "grown at both ends"])
+def test_reference_block_is_sorted_with_each_file_of_which_it_is_a_minority(tree):
+    paths = ["in/a.dat", "in/b.dat"]
+    write_pair(tree, paths, [[LARGE[:3500], LARGE[50_000:53_000], LARGE[3500:7000]],
+                             [LARGE[7000:]]])
+    tree.sort(["in"], "output", paths)
+
+
+def test_original_in_the_middle_of_a_divided_file_is_refused(tree):
+    write_pair(tree, ["in/a.dat", "in/b.dat"], COPIES["in the middle of 20 times as much"])
+    tree.check_duplicate(["in"], "in/a.dat", "in/b.dat")
+
+
+@pytest.mark.parametrize("case", ["grown at its start", "grown at both ends",
+                                  "in the middle of 20 times as much"])
 def test_outputs_of_a_file_and_of_its_copy_are_not_read_or_merged_together(tree, case):
     paths = ["01/a.dat", "02/b.dat"]
     write_pair(tree, paths, COPIES[case])

@@ -7,11 +7,11 @@ from support.known_bug import expect_bug, mark_known_bug
 
 
 @mark_known_bug(53)
-def test_original_in_the_middle_of_a_much_larger_file_is_refused(cluster):
+def test_small_original_in_the_middle_of_a_much_larger_file_is_refused(cluster):
     cluster.start(1)
     tree = InputTree(cluster)
     tree.write_files("in/a.dat")
-    tree.write_files("before", "after", record_count=500)
+    tree.write_files("before", "after", record_count=50_000)
     tree.write_records("in/b.dat",
                        np.vstack([tree.records[name] for name in ("before", "in/a.dat", "after")]))
     result = tree.submit(tree.create_job(["in"]), expected_status=None)

@@ -2,6 +2,7 @@
 
 #include "partition/identity_hash.h"
 #include "proto/record_sizes.h"
+#include "provenance/content_digest.h"
 #include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
@@ -10,6 +11,8 @@ namespace {
 // Below this multiple of the input, scratch must also have space for reruns and for uneven
 // placement, so maps compress even where that costs time.
 constexpr uint64_t kScratchHeadroomFactor = 2;
+
+constexpr uint32_t kTypicalLineBytes = 100;
 
 }  // namespace
 
@@ -36,6 +39,9 @@ proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& 
     task.set_max_bad_record_count(job.request().input_options().max_bad_record_count());
     if (split.has_record_start_offset()) task.set_record_start_offset(split.record_start_offset());
   }
+  const proto::JobRequest& request = job.request();
+  const double record_bytes = request.has_text_format() ? kTypicalLineBytes : request.record_size();
+  task.set_sketch_fraction(provenance::compute_sketch_fraction(job.input_bytes() / record_bytes));
   return task;
 }
 
