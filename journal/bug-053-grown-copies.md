@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A copy under another name is sorted beside its original if the original is in the middle of a file over three times as large, has one record, or has under 16 and is not at the start; deliver only new records, or keep the name.
+Known issue: A copy under another name is sorted beside its original if the original is small and in the middle of a file over three times as large, has one record, or has under 16 and is not at the start; deliver only new records, or keep the name.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 
@@ -58,7 +58,7 @@ The model tester "input5" (find 2) showed that a cut or grown copy of a range th
 
 [The overlap rule](overlap-rule.md) finds a copy that changed at both ends or was reordered, one after any amount of filler, and one of a range that starts with filler. `tests/integration/test_overlapping_files.py` and `tests/datasets/test_dataset_overlaps.py` have those cases.
 
-Two cases have no right answer, as above: an original of one record, and one of under 16 that may be a trailer. The third is a limit of the digest, and not of the problem. A sketch of 64 hashes of the larger file has too few of the smaller one's, so the rate falls from 95% at three times the size to 0.5% at eight. Closing it needs a sample that grows with the file, or a pass over the sorted records. `test_original_in_the_middle_of_a_much_larger_file_is_refused` is its expected failure.
+Two cases have no right answer, as above: an original of one record, and one of under 16 that may be a trailer. The third is a limit of the digest, and not of the problem. A sketch of 64 hashes of the larger file has too few of the smaller one's, so the rate falls from 95% at three times the size to 0.5% at eight. Closing it needs a sample that grows with the file, or a pass over the sorted records. The last section narrows that.
 
 ## Independent review
 
@@ -67,3 +67,46 @@ By a model that did not write the above. Through `dataset sync`, it delivered or
 For the two small cases it considered making such a file pending, with `--allow-overlap` as the declaration. That publishes nothing wrong, but holds back every busy depot's file as soon as one idle depot sends only its header or trailer, and the pattern that ends that would also turn off the rule for real copies. The claim stands for these two.
 
 It does not stand for the middle. Equal records have equal keys, so a pass over the sorted records could count exactly those that two files share, without refusing valid input. That costs time, and across outputs a second read. Verdict: the bug is rightly open, and no requirement.
+
+## A sketch that grows
+
+No digest of bounded size can show every block of 16 records. So the question was how far a fixed cost reaches. Only the last option was built; the costs of the others are calculated.
+
+| Option | Fault |
+|---|---|
+| Decide on 7 samples if all are shared | It reaches a ratio of 8. One file in 16,000 with a reference block of 25% is refused, which is three in a night. |
+| A sketch of 1,024 for every file | It reaches a ratio of 30, for 200 MB in each night of 50,000 files. |
+| One record in 4,096 | 400 MB for 40 TB, and nothing for an original under 130,000 records |
+| Probe each record against a filter of the other sketches | The sketches of the same job exist only after its maps, so it is a second read. It cannot find an original that arrives after the larger file. |
+| Count equal records in the reducers | A run does not say from which file a record is, and it compares nothing with other nights. |
+| **One sampling rate for each job** | Chosen |
+
+A sketch keeps every hash below a threshold, but at least 64 and at most 4,096. The coordinator sets the threshold so that a job of N records has 16√N such entries, and at most 2²⁰. Only files that are large for their job get any, and those are the ones whose sample was too thin. An original is found if about 32 of its records are below the threshold. Sketches with different thresholds still compare, since each is a prefix of one order.
+
+| Records in the job | Extra bytes in the log, at most | Smallest original that is found |
+|---|---|---|
+| 1 million | 64 KB | 2,000 |
+| 200 million, as in the main job | 0.9 MB | 28,000 |
+| 4.3 billion | 4 MB | 130,000 |
+| 400 billion, or 40 TB | 4 MB | 12 million |
+
+The input list and the source table hold the same entries. A list with over 8 million of them, such as a month of very large nights, keeps 64 for each file. A merge's coordinator holds up to 4 MB more for each night. A job of a million equally small files has no extra entry.
+
+In the main job at 4 GB, all of `add_sketch_entry` took 0.26% of the job's CPU time, by `perf` in one run of a clang build. The share falls with the square root of the size.
+
+`overlap_benchmark`, 20,000 pairs each, with 32 expected entries for the original. Percent refused:
+
+| Pair | 64 entries | Extra entries, half shared | **Extra entries, three quarters shared** |
+|---|---|---|---|
+| In the middle of 3, 8, 30 times | 94.4, 0.4, 0 | 99.9, 99.9, 100 | 100, 100, 99.9 |
+| In the middle of 100 times | 0 | 99.9 | Not run |
+| Grown 10 times, 25% corrected | 80.3 | 98.5 | 86.8 |
+| Distinct; common first 25%, 40% | 0.015, 4.8 | 0.085, 9.8 | 0.015, 4.8 |
+| Distinct; common last 25% | 5.1 | 0.85 | 0.96 |
+| Distinct; 25%, 40% of one in a file of 10 times | 0, 0 | Not run | 0, 0.005 |
+
+The first version applied the old majority to the extra entries. It doubled the false refusals, because many more pairs now have a sample of about 32. So a majority counts only among the first 64, and the whole sample needs three quarters. It also refutes a common end more often.
+
+**What remains:** an original below the table's size, or below 1/128 of the larger file, is found only up to a ratio of 3. In a night of 40 TB and 50,000 files, that includes one of average size. `test_small_original_in_the_middle_of_a_much_larger_file_is_refused` is the expected failure.
+
+The new cases of `test_overlapping_files.py` and `test_day_and_the_month_that_has_it_in_its_middle_overlap` had status 0 before. The bound on the log in `test_coordinator_growth.py` gained the term for the extra entries.

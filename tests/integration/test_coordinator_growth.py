@@ -52,7 +52,8 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
     status = cluster.get_status(job_id)
     task_count = status["maps"]["total"] + status["reduces"]["total"]
     assert task_count > range_count + 10
-    assert log_bytes <= MAX_BASE_LOG_BYTES + EXTRA_SKETCH_BYTES + MAX_LOG_BYTES_PER_TASK * task_count
+    assert log_bytes <= (MAX_BASE_LOG_BYTES + EXTRA_SKETCH_BYTES
+                         + MAX_LOG_BYTES_PER_TASK * task_count)
     assert (coordinator.get_peak_rss_bytes() - idle_rss_bytes
             <= MAX_BASE_RSS_BYTES + MAX_RSS_BYTES_PER_TASK * task_count)
 
