@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.process import wait_until
+
 OPTIONS = ("--size", "4MB", "--distribution", "uniform")
 
 
@@ -20,6 +22,9 @@ def test_repeated_command_completes_an_interrupted_dataset(cluster, storage):
     process = cluster.start_process("generate", "--output", storage.get_url("data"), *OPTIONS,
                                     faults=cluster.create_gate().make_rule("output.write", 4))
     process.wait_for_fault("output.write", "block")
+    # The other files are written concurrently, and another seed is refused only for a finished one.
+    wait_until(lambda: any("/." not in path for path in storage.list_files("data")),
+               "a file is finished")
     process.kill()
     files = read_files(storage, "data")
     assert "is not empty" in generate_dataset(cluster, "data", "--seed", 7,
