@@ -135,6 +135,8 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
   const auto locate_slice = [&]() -> Result<OpenSlice> {
     RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.seal_hash(), run_id));
     RS_RETURN_IF_ERROR(inject_fault("fetch.serve", reader->get_path()));
+    // Only the attempt of an accepted range asks for more, and it is about to be aborted.
+    RS_RETURN_IF_ERROR(reader->check_coverage(lower_cut_));
     run::CachedFile& file = reader->get_cached_file();
     if (mode == OpenMode::kAvoidDisk && file.get_read_cache() != nullptr) {
       RS_ASSIGN_OR_RETURN(const FileRange range, estimate_file_range(*reader, workspace));

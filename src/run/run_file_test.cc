@@ -54,7 +54,8 @@ class RunFileTest : public testing::Test {
                            .unit_count = declared_count,
                            .codec = codec,
                            .use_direct_io = random_() % 8 == 0,
-                           .staging = staging_.get_span()},
+                           .staging = staging_.get_span(),
+                           .omitted = omitted_},
                           *sort::make_record_merger(plan_->format.get_layout(), {&slice, 1}));
   }
 
@@ -137,6 +138,7 @@ class RunFileTest : public testing::Test {
   run::RunIndexCache cache_{16 * kKiB};
   std::shared_ptr<run::RunPlan> plan_;
   Bytes records_;
+  run::OmittedRecords omitted_;
   run::RunSummary summary_;
 };
 
@@ -213,6 +215,41 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
     EXPECT_TRUE(transferred == records_);
     EXPECT_LE(cache_.get_used_bytes(), 16 * kKiB);
   }
+}
+
+TEST_F(RunFileTest, PartialCopyHasTheRecordsAfterEachCutThatItCovers) {
+  size_t covered_count = 0;
+  size_t refused_count = 0;
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    omitted_ = {};
+    create_random_run(seed);
+    const std::vector<sort::Cut> cuts = make_random_cuts(20);
+    if (records_.empty()) continue;
+    const Bytes whole_run = records_;
+    const auto count_left = [&](const sort::Cut& cut) {
+      return sort::count_records_left_of_cut(plan_->format.get_layout(), whole_run, kRunId, 0, cut);
+    };
+    omitted_ = {count_left({cuts[10].key}), cuts[10].key};
+    if (omitted_.record_count == 0) continue;
+    records_.erase(records_.begin(), records_.begin() + omitted_.record_count * get_record_size());
+    ASSERT_EQ(write_file(run::BlockCodec::kStrong, get_record_count()).value().omitted, omitted_);
+
+    const auto reader = open_run().value();
+    EXPECT_EQ(reader->get_summary().omitted, omitted_);
+    EXPECT_TRUE(absl::IsUnavailable(reader->check_coverage(std::nullopt)));
+    for (const sort::Cut& cut : cuts) {
+      ASSERT_EQ(reader->check_coverage(cut).ok(), cut.key >= omitted_.min_key);
+      ++(cut.key >= omitted_.min_key ? covered_count : refused_count);
+      if (cut.key < omitted_.min_key) continue;
+      const run::RunSlice slice = run::get_run_slice(reader->locate_cut(cut, workspace_).value(),
+                                                     reader->get_end_position());
+      EXPECT_TRUE(
+          std::ranges::equal(transfer_slice(*reader, slice),
+                             std::span(whole_run).subspan(count_left(cut) * get_record_size())));
+    }
+  }
+  EXPECT_GT(std::min(covered_count, refused_count), 100);
 }
 
 TEST_F(RunFileTest, KeyIndexHasEveryStrideThKeyInOnePercentOfTheFile) {

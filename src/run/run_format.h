@@ -6,8 +6,12 @@
 // its checksum. In the last run of a split it holds the map's whole result, so that a coordinator
 // can adopt a split whose result it never received.
 //
-// Runs with equal names have equal records, but may have other blocks. The file does not hold the
-// run's id, which is its rank in the seal, so it stays valid when other input files change.
+// A partial copy (OmittedRecords) has another magic number, and a PartialCopyHeader and its min_key
+// at the start of the annotation.
+//
+// Whole copies with equal names have equal records, but may have other blocks. The file does not
+// hold the run's id, which is its rank in the seal, so it stays valid when other input files
+// change.
 #pragma once
 
 #include <array>
@@ -25,6 +29,7 @@ namespace rangesort::run {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::array<char, 8> kRunMagic = {'R', 'S', 'O', 'R', 'T', 'R', 'U', 'N'};
+inline constexpr std::array<char, 8> kPartialRunMagic = {'R', 'S', 'O', 'R', 'T', 'E', 'N', 'D'};
 inline constexpr uint32_t kRunFormatVersion = 2;
 inline constexpr size_t kEntriesPerIndexPage = 64;
 
@@ -40,6 +45,11 @@ struct BlockBoundary {
 struct IndexPage {
   std::array<BlockBoundary, kEntriesPerIndexPage> entries{};
   uint64_t checksum = 0;
+};
+
+struct PartialCopyHeader {
+  uint64_t omitted_count = 0;
+  uint64_t min_key_size = 0;
 };
 
 struct RunFooter {

@@ -16,6 +16,15 @@ struct RunPlan {
   std::vector<sort::Cut> partition_cuts;  // Increasing, and at one position whatever a run's id.
 };
 
+// What a partial copy lacks of its run: some or all of the records whose normalized keys are below
+// min_key, and no other. The copy's ordinals count only its own records.
+struct OmittedRecords {
+  uint64_t record_count = 0;  // 0 for a whole copy.
+  std::string min_key;
+
+  bool operator==(const OmittedRecords&) const = default;
+};
+
 struct RunSummary {
   uint64_t name = 0;  // See proto::RunSummary.
   uint64_t record_count = 0;
@@ -27,6 +36,7 @@ struct RunSummary {
   // knows only row_bytes.
   uint64_t row_bytes = 0;
   uint64_t max_row_bytes = 0;
+  OmittedRecords omitted;  // Not in the counts and the checksum above.
 
   bool operator==(const RunSummary&) const = default;
 };

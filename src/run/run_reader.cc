@@ -8,6 +8,7 @@
 #include <atomic>
 #include <boost/range/irange.hpp>
 #include <cerrno>
+#include <cstring>
 
 #include "base/aligned_buffer.h"
 #include "base/fault_injection.h"
@@ -145,7 +146,8 @@ Status RunReader::read_footer() {
   if (file_bytes < sizeof footer_) return make_footer_error("run file has no footer");
   RS_RETURN_IF_ERROR(
       cached_file_.read_range(file_bytes - sizeof footer_, get_object_bytes(footer_)));
-  if (footer_.magic != kRunMagic) return make_footer_error("run file has no footer");
+  if (footer_.magic != kRunMagic && footer_.magic != kPartialRunMagic)
+    return make_footer_error("run file has no footer");
   if (footer_.format_version != kRunFormatVersion) {
     return make_footer_error(fmt::format("format_version={} differs from supported version {}",
                                          footer_.format_version, kRunFormatVersion));
@@ -174,8 +176,37 @@ Status RunReader::read_footer() {
   (plan_->format.has_rows() ? summary_.row_bytes : summary_.record_count) = footer_.unit_count;
   summary_.checksum = footer_.record_checksum;
   end_ = {footer_.unit_count, footer_.index_offset};
-  return read_annotation(file_bytes - footer_.index_offset - trailer_bytes -
-                         footer_.key_index.size_bytes);
+  RS_RETURN_IF_ERROR(read_annotation(file_bytes - footer_.index_offset - trailer_bytes -
+                                     footer_.key_index.size_bytes));
+  if (footer_.magic == kRunMagic || try_read_omitted_records()) return {};
+  return make_footer_error("a partial copy has no valid header");
+}
+
+// Removes them from the annotation.
+bool RunReader::try_read_omitted_records() {
+  std::string& annotation = summary_.annotation;
+  PartialCopyHeader header;
+  if (annotation.size() < sizeof header) return false;
+  std::memcpy(&header, annotation.data(), sizeof header);
+  if (header.omitted_count == 0 || header.min_key_size > annotation.size() - sizeof header) {
+    return false;
+  }
+  summary_.omitted = {header.omitted_count, annotation.substr(sizeof header, header.min_key_size)};
+  annotation.erase(0, sizeof header + header.min_key_size);
+  return true;
+}
+
+Status RunReader::check_coverage(const std::optional<sort::Cut>& cut) const {
+  if (summary_.omitted.record_count == 0 || (cut && cut->key >= summary_.omitted.min_key))
+    return {};
+  return annotate_error(make_error(StatusCode::kUnavailable,
+                                   "a cut precedes the partial copy, which omits record_count={}",
+                                   summary_.omitted.record_count));
+}
+
+sort::Cut RunReader::convert_to_copy_ordinals(sort::Cut cut) const {
+  if (cut.run_id == run_id_) cut.ordinal -= std::min(cut.ordinal, summary_.omitted.record_count);
+  return cut;
 }
 
 // `size_bytes` precede the footer: none, or the annotation and its checksum.
@@ -332,8 +363,12 @@ Result<std::optional<RunPosition>> RunReader::find_known_position(const sort::Cu
   return std::nullopt;
 }
 
-Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
+Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& run_cut,
                                              std::span<std::byte> workspace) const {
+  std::optional<sort::Cut> converted;
+  const sort::Cut& cut = summary_.omitted.record_count == 0
+                             ? run_cut
+                             : converted.emplace(convert_to_copy_ordinals(run_cut));
   RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
   if (!position) return estimate_cut_blocks(cut, workspace);
   return FileRange{position->block_begin.file_offset, position->block_end.file_offset};
@@ -365,6 +400,11 @@ Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cu
   if (!std::ranges::is_sorted(cuts)) {
     return make_error(StatusCode::kInvalidArgument, "cuts are not increasing: cut_count={}",
                       cuts.size());
+  }
+  std::vector<sort::Cut> converted;
+  if (summary_.omitted.record_count > 0) {
+    for (const sort::Cut& cut : cuts) converted.push_back(convert_to_copy_ordinals(cut));
+    cuts = converted;
   }
   std::vector<RunPosition> positions(cuts.size());
   std::vector<CutSearch> searches;

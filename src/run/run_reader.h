@@ -86,6 +86,10 @@ class RunReader {
   // Fills the index cache with the positions of all partition cuts, while they share one disk read.
   Status load_cut_index() const;
 
+  // Returns kUnavailable if this is a partial copy that may lack records on the right of `cut`, or
+  // of the start of the order if there is none. The positions of such a cut have no meaning.
+  Status check_coverage(const std::optional<sort::Cut>& cut) const;
+
   RunPosition get_begin_position() const { return {}; }
   RunPosition get_end_position() const { return {end_.ordinal, end_, end_}; }
 
@@ -94,8 +98,8 @@ class RunReader {
   // than the plan's is one partition.
   Result<RunPosition> locate_cut(const sort::Cut& cut, std::span<std::byte> workspace) const;
 
-  // Returns the blocks that locate_cut would read, or that `cut` divides. Reads only the indexes.
-  Result<FileRange> find_cut_blocks(const sort::Cut& cut, std::span<std::byte> workspace) const;
+  // Returns the blocks that locate_cut would read, or that the cut divides. Reads only the indexes.
+  Result<FileRange> find_cut_blocks(const sort::Cut& run_cut, std::span<std::byte> workspace) const;
 
   // As locate_cut for each of the increasing `cuts`, at a total cost of about one pass at most.
   Result<std::vector<RunPosition>> locate_cuts(std::span<const sort::Cut> cuts,
@@ -138,6 +142,8 @@ class RunReader {
 
   Status read_footer();
   Status read_annotation(uint64_t size_bytes);
+  bool try_read_omitted_records();
+  sort::Cut convert_to_copy_ordinals(sort::Cut cut) const;
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;

@@ -32,6 +32,13 @@ uint64_t get_max_index_entry_count(const RunPlan& plan, uint64_t unit_count) {
   return plan.partition_cuts.size() + get_max_block_count(plan, unit_count);
 }
 
+std::string encode_annotation(const RunWriteOptions& options) {
+  if (options.omitted.record_count == 0) return options.annotation;
+  const PartialCopyHeader header = {options.omitted.record_count, options.omitted.min_key.size()};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header) +
+         options.omitted.min_key + options.annotation;
+}
+
 class RunWriter {
  public:
   RunWriter(const RunPlan& plan, const RunWriteOptions& options)
@@ -61,16 +68,15 @@ class RunWriter {
     while (cut_index_ < plan_.partition_cuts.size()) index_[cut_index_++] = end_;
     const std::string key_index =
         key_index_->encode_index(end_.file_offset, options_.staging.first(kCodecWorkspaceBytes));
-    const size_t annotation_bytes =
-        options_.annotation.empty() ? 0 : options_.annotation.size() + sizeof(uint64_t);
+    const size_t annotation_bytes = annotation_.empty() ? 0 : annotation_.size() + sizeof(uint64_t);
     RS_RETURN_IF_ERROR(report_growth(end_.file_offset + key_index.size() + annotation_bytes +
                                      sizeof(RunFooter) +
                                      get_index_bytes(plan_.partition_cuts.size() + block_count_)));
     RS_RETURN_IF_ERROR(write_trailer(key_index));
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
-    // A file without an annotation is a chunk of a map, which no query reads.
-    const bool keeps_key_index = !options_.annotation.empty() &&
+    // A file without an annotation is a chunk of a map. No query reads that, or a partial copy.
+    const bool keeps_key_index = !options_.annotation.empty() && !is_partial() &&
                                  is_trailer_costly(stored_bytes - end_.file_offset, stored_bytes);
     return RunSummary{
         options_.name,
@@ -80,10 +86,13 @@ class RunWriter {
         options_.annotation,
         keeps_key_index ? pack_key_index(key_index_->get_shape(), end_.ordinal, key_index) : "",
         plan_.format.has_rows() ? end_.ordinal : 0,
-        max_row_bytes_};
+        max_row_bytes_,
+        is_partial() ? options_.omitted : OmittedRecords()};
   }
 
  private:
+  bool is_partial() const { return options_.omitted.record_count > 0; }
+
   Status report_growth(uint64_t file_bytes) const {
     return options_.on_growth ? options_.on_growth(file_bytes) : Status();
   }
@@ -220,7 +229,8 @@ class RunWriter {
                         .key_index = key_index_->get_shape(),
                         .cuts_hash = plan_.cuts_hash,
                         .cut_count = plan_.partition_cuts.size(),
-                        .record_size = get_stored_record_size(plan_.format)};
+                        .record_size = get_stored_record_size(plan_.format),
+                        .magic = is_partial() ? kPartialRunMagic : kRunMagic};
     footer.checksum = compute_footer_checksum(footer);
     const size_t entry_count = footer.cut_count + block_count_;
     for (size_t first = 0; first < entry_count; first += kEntriesPerIndexPage) {
@@ -231,8 +241,7 @@ class RunWriter {
       RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&page, 1))));
     }
     RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(key_index))));
-    if (const auto annotation = std::as_bytes(std::span(options_.annotation));
-        !annotation.empty()) {
+    if (const auto annotation = std::as_bytes(std::span(annotation_)); !annotation.empty()) {
       const uint64_t checksum = compute_annotation_checksum(annotation, footer);
       RS_RETURN_IF_ERROR(file_->get_stream().append_copy(annotation));
       RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&checksum, 1))));
@@ -242,6 +251,7 @@ class RunWriter {
 
   const RunPlan& plan_;
   const RunWriteOptions& options_;
+  const std::string annotation_ = encode_annotation(options_);
   BlockEncoder encoder_;
   std::span<BlockBoundary> index_;
   std::vector<BlockBoundary> heap_index_;

@@ -24,6 +24,7 @@ struct RunWriteOptions {
   bool use_direct_io = false;
   std::span<std::byte> staging;  // At least 1 MiB, aligned to 4 KiB.
   std::string annotation;        // Opaque bytes, stored with the run.
+  OmittedRecords omitted;        // What the source lacks of the run.
   // If set, gets the size of the file before each write, and its error is returned. If not, space
   // for the largest possible file may be allocated at the start.
   std::function<Status(uint64_t file_bytes)> on_growth;

@@ -56,9 +56,12 @@ class SplitMapper {
             state, memory.records, scanner_.get_split(),
             RunSorter::count_passes(memory.records.size(), record_size_, task_.run_record_count()),
             end_fraction),
-        sort_options_{state.run_set, state.resources.scratch, task_.needs_compression(),
+        sort_options_{state.run_set,
+                      state.resources.scratch,
+                      task_.needs_compression(),
                       writer_.get_file_options().on_written,
-                      writer_.get_file_options().set_activity},
+                      writer_.get_file_options().set_activity,
+                      task_.min_key()},
         reader_(state.extents,
                 {.format = format_,
                  .memory = memory.decompression,
@@ -206,6 +209,7 @@ proto::StoredRun describe_stored_run(const run::RunSummary& summary) {
   if (!run.ParseFromString(summary.annotation)) run.Clear();
   run.set_name(summary.name);
   run.set_stored_bytes(summary.stored_bytes);
+  run.set_min_key(summary.omitted.min_key);
   if (!run.split().runs().empty()) {
     run.mutable_split()->mutable_runs()->rbegin()->set_stored_bytes(summary.stored_bytes);
   }

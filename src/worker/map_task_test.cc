@@ -57,6 +57,23 @@ class MapTaskTest : public TaskTest {
   const std::string records_ = make_test_records(10'000);
 };
 
+TEST_F(MapTaskTest, PartialCopyServesNoWindowThatItDoesNotCover) {
+  start_worker();
+  proto::Task map = make_map({write_input(records_)});
+  map.mutable_map()->set_min_key(
+      layout_.get_normalized_key(std::as_bytes(std::span(records_)).data() + 5000 * kRecordSize));
+  const proto::TaskResult result = run_task(map);
+  ASSERT_EQ(result.stored_runs(0).min_key(), map.map().min_key());
+  rank_runs(result.split());
+  announce_runs();
+  std::future<proto::TaskResult> reduce = start_task(make_reduce(10'000, "output"));
+  while (transient_loss_count_ == 0) std::this_thread::yield();
+
+  map.mutable_map()->clear_min_key();
+  EXPECT_EQ(run_task(map).stored_runs(0).min_key(), "");
+  EXPECT_EQ(reduce.get().range_file().record_count(), 10'000);
+}
+
 TEST_F(MapTaskTest, RunsDependOnNeitherTheMemoryNorTheThreads) {
   start_worker();
   const std::string records = make_test_records(250'000);

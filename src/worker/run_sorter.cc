@@ -1,9 +1,12 @@
 #include "worker/run_sorter.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <utility>
 
 #include "base/memory_layout.h"
+#include "sort/checksum.h"
 #include "sort/record_merger.h"
 
 namespace rangesort::worker {
@@ -24,7 +27,8 @@ RunSorter::RunSorter(const Options& options, std::span<std::byte> memory)
       record_size_(options.run_set.get_format().get_unit_size()),
       memory_(memory),
       staging_(memory.first(get_staging_bytes(memory.size()))),
-      chunk_plan_(std::make_shared<run::RunPlan>(run::RunPlan{options.run_set.get_format()})) {}
+      chunk_plan_(std::make_shared<run::RunPlan>(run::RunPlan{options.run_set.get_format()})),
+      omitted_{.min_key = options.min_key} {}
 
 Result<std::span<std::byte>> RunSorter::start_load(uint64_t max_record_count) {
   if (load_record_count_ > 0) RS_RETURN_IF_ERROR(spill_load());
@@ -36,16 +40,42 @@ Result<std::span<std::byte>> RunSorter::start_load(uint64_t max_record_count) {
       take_prefix(memory, round_up(size_bytes, 16)).first(size_bytes);
   sorter_ = sort::make_record_sorter(chunk_plan_->format.get_layout(), records,
                                      take_prefix(memory, record_count * kSortBytesPerRecord));
+  load_ = records;
+  is_load_filtered_ = omitted_.min_key.empty();
   return records;
 }
 
 void RunSorter::add_records(uint64_t record_count) {
   load_record_count_ += record_count;
-  sorter_->index_records(load_record_count_);
+  if (is_load_filtered_) sorter_->index_records(load_record_count_);
+}
+
+// Moves the records from min_key on to the start of the load. That waits for its end, because a
+// repeated request may write the buffer again. The last record stays, so that no file is empty.
+void RunSorter::omit_records() {
+  const sort::RecordLayout& layout = chunk_plan_->format.get_layout();
+  std::array<uint64_t, sort::kHashBatchCount> hashes{};
+  uint64_t kept_count = 0;
+  for (uint64_t first = 0; first < load_record_count_; first += hashes.size()) {
+    const uint64_t count = std::min<uint64_t>(hashes.size(), load_record_count_ - first);
+    sort::hash_records(load_.subspan(first * record_size_), record_size_,
+                       std::span(hashes).first(count));
+    for (uint64_t index = first; index < first + count; ++index) {
+      const std::byte* const record = &load_[index * record_size_];
+      if (layout.compare_key(record, omitted_.min_key) >= 0 || index + 1 == load_record_count_) {
+        std::memmove(&load_[kept_count++ * record_size_], record, record_size_);
+      } else {
+        omitted_checksum_ += hashes[index - first];
+      }
+    }
+    sorter_->index_records(kept_count);
+  }
+  omitted_.record_count += std::exchange(load_record_count_, kept_count) - kept_count;
 }
 
 void RunSorter::start_sort() {
   options_.set_activity(Activity::kSort);
+  if (!std::exchange(is_load_filtered_, true)) omit_records();
   sorter_->start_sort(load_record_count_);
 }
 
@@ -60,10 +90,7 @@ Status RunSorter::spill_load() {
 
 Result<SortedFile> RunSorter::write_unchecked_run(const run::RunPlan& plan,
                                                   const run::RunSummary& summary) {
-  if (chunks_.empty()) {
-    start_sort();
-    return write_sorted_file(options_, plan, summary, *sorter_, staging_);
-  }
+  if (chunks_.empty()) return write_sorted_file(options_, plan, summary, *sorter_, staging_);
   RS_RETURN_IF_ERROR(spill_load());
   const size_t fan_in = get_max_merge_fan_in(memory_.size());
   while (chunks_.size() > fan_in) {
@@ -79,8 +106,13 @@ Result<SortedFile> RunSorter::write_unchecked_run(const run::RunPlan& plan,
 }
 
 Result<SortedFile> RunSorter::write_run(const run::RunPlan& plan, const run::RunSummary& expected) {
-  RS_ASSIGN_OR_RETURN(SortedFile run, write_unchecked_run(plan, expected));
-  RS_RETURN_IF_ERROR(check_sorted_records(run.summary, expected));
+  start_sort();
+  run::RunSummary kept = expected;
+  kept.record_count -= omitted_.record_count;
+  kept.checksum -= omitted_checksum_;
+  kept.omitted = omitted_;
+  RS_ASSIGN_OR_RETURN(SortedFile run, write_unchecked_run(plan, kept));
+  RS_RETURN_IF_ERROR(check_sorted_records(run.summary, kept));
   return run;
 }
 

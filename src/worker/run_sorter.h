@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -26,6 +27,7 @@ class RunSorter final : public RunBuilder {
     // Gets the number of records after each part of each pass. Its error ends the pass.
     std::function<Status(uint64_t record_count)> on_written;
     std::function<void(Activity)> set_activity;
+    std::string min_key;  // As in MapTask.
   };
 
   // Returns how many times a sorter with `memory_bytes` writes each of `record_count` records.
@@ -50,6 +52,7 @@ class RunSorter final : public RunBuilder {
   Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected) override;
 
  private:
+  void omit_records();
   Status spill_load();
   Result<SortedFile> write_unchecked_run(const run::RunPlan& plan, const run::RunSummary& summary);
   Result<SortedFile> merge_chunks(std::span<const SortedFile> chunks, const run::RunPlan& plan,
@@ -62,7 +65,11 @@ class RunSorter final : public RunBuilder {
   // Chunks are only scanned, so they need no cuts.
   const std::shared_ptr<const run::RunPlan> chunk_plan_;
   std::unique_ptr<sort::RecordSorter> sorter_;  // Of the current load.
+  std::span<std::byte> load_;
   uint64_t load_record_count_ = 0;
+  bool is_load_filtered_ = false;
+  run::OmittedRecords omitted_;
+  uint64_t omitted_checksum_ = 0;
   std::vector<SortedFile> chunks_;
 };
 

@@ -59,8 +59,11 @@ Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPl
   options.set_activity(Activity::kScratchWrite);
   ScratchSpace& scratch = options.scratch;
   const uint64_t unit_count = plan.format.has_rows() ? summary.row_bytes : summary.record_count;
-  const uint64_t max_bytes =
-      run::get_max_run_file_bytes(plan, unit_count) + summary.annotation.size() + sizeof(uint64_t);
+  const uint64_t max_bytes = run::get_max_run_file_bytes(plan, unit_count) +
+                             summary.annotation.size() + sizeof(uint64_t) +
+                             (summary.omitted.record_count > 0
+                                  ? sizeof(run::PartialCopyHeader) + summary.omitted.min_key.size()
+                                  : 0);
   RS_ASSIGN_OR_RETURN(ScratchFile file,
                       attach_failure_cause(scratch.create_file(max_bytes), ErrorSource::kScratch));
   // If scratch is scarce, only what is written is reserved.
@@ -76,7 +79,8 @@ Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPl
                               : run::kDefaultStoredByteCost,
       .use_direct_io = !is_cached,
       .staging = staging,
-      .annotation = summary.annotation};
+      .annotation = summary.annotation,
+      .omitted = summary.omitted};
   if (is_scarce) {
     write_options.on_growth = [&](uint64_t file_bytes) {
       return scratch.extend_file(file, file_bytes);

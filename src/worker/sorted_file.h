@@ -45,8 +45,8 @@ class RunBuilder {
                                        const run::RunSummary& expected) = 0;
 };
 
-// Both take the name and the annotation from `summary`, and expect its record_count or row_bytes.
-// `staging` is as for run::write_run.
+// Both take the name, the annotation and `omitted` from `summary`, and expect its record_count or
+// row_bytes. `staging` is as for run::write_run.
 Result<SortedFile> write_sorted_file(const SortedFileOptions& options, const run::RunPlan& plan,
                                      const run::RunSummary& summary, sort::RecordSource& source,
                                      std::span<std::byte> staging);

@@ -181,6 +181,7 @@ Status SplitWriter::record_run(const Result<run::RunSummary>& summary) {
   state_.finished_runs[summary->name] = summary->stored_bytes;
   proto::StoredRun& run = *state_.result.add_stored_runs() = describe_run(summary->name);
   run.set_stored_bytes(summary->stored_bytes);
+  run.set_min_key(summary->omitted.min_key);
   return {};
 }
 

@@ -22,7 +22,9 @@ class TaskTest : public testing::Test {
   void start_worker(std::optional<uint64_t> scratch_limit_bytes = {}) {
     scratch_ = ScratchSpace::open({root_ / "scratch"}, scratch_limit_bytes).value();
     runs_ = std::make_unique<RunStore>(
-        *scratch_, RunStore::Options{kMiB, 16, [](uint64_t, uint64_t, const Status&) {}});
+        *scratch_, RunStore::Options{kMiB, 16, [this](uint64_t, uint64_t, const Status& reason) {
+                                       transient_loss_count_ += absl::IsUnavailable(reason) ? 1 : 0;
+                                     }});
     runs_->activate_set({kRunSetId, plan_});
     run_set_->set_plan(plan_);
     sweep_ = std::make_unique<fetch::DiskSweep>(*runs_, 0, 1);
@@ -99,6 +101,7 @@ class TaskTest : public testing::Test {
     return result.split();
   }
 
+  std::atomic<int> transient_loss_count_ = 0;
   const input::TestFiles files_;
   const std::filesystem::path root_ = files_.get_root();
   const sort::RecordLayout layout_ = sort::RecordLayout::parse("0:2", kRecordSize).value();

@@ -19,6 +19,10 @@ foreach(first_seed RANGE 1 400 100)
   add_test(NAME simulation/dataset_seed_${first_seed}
            COMMAND simulator --dataset --seed ${first_seed} --count 100)
 endforeach()
+foreach(first_seed RANGE 1 400 100)
+  add_test(NAME simulation/stream_seed_${first_seed}
+           COMMAND simulator --streams --seed ${first_seed} --count 100)
+endforeach()
 # These once failed. tests/known_bugs/test_known_repeated_work.py has those that still do.
 foreach(seed 4601 12021528 12049960 13004145 15010692 15021310 15069759 15071286 15097515 16016521
              16025567 18009998 18030220 20005361 20019369 21037817 21042485 22016395 22037508

@@ -147,6 +147,22 @@ void ModelCoordinator::observe_log_progress(const state_log::LogProgress& progre
   if (epoch_ != 0) world_.checker.check_durable_sequence(epoch_id_, progress.durable_sequence);
 }
 
+// Only a partial copy that lacks needed records may be deleted although the log names its run.
+void ModelCoordinator::check_deletion(const scheduler::SendMessage& send) {
+  const proto::RunDeletion& deletion = send.message->run_deletion();
+  const auto session = sessions_.find(send.session_id);
+  if (session != sessions_.end() && deletion.run_names_size() == 1) {
+    const Disk& disk = world_.workers[session->second->to_peer->receiver->node]->get_disk();
+    const auto runs = disk.runs.find(deletion.run_set_id());
+    if (runs == disk.runs.end() || !runs->second.contains(deletion.run_names(0))) return;
+    const std::string& min_key = runs->second.at(deletion.run_names(0))->description.min_key();
+    for (const proto::JobRecord& job : state_.jobs()) {
+      if (job.run_set_id() == deletion.run_set_id() && needs_key_below(job, min_key)) return;
+    }
+  }
+  world_.checker.check_deletion(deletion);
+}
+
 void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
                                        const std::vector<scheduler::Effect>& effects) {
   // The check takes time linear in the tasks, so it does not follow every heartbeat.
@@ -163,8 +179,7 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
       world_.input_checker.handle_commit_started(operation->job.job_id());
       world_.has_commit_started = true;
     } else if (const auto* send = std::get_if<scheduler::SendMessage>(&effect)) {
-      if (send->message->has_run_deletion())
-        world_.checker.check_deletion(send->message->run_deletion());
+      if (send->message->has_run_deletion()) check_deletion(*send);
       if (!send->message->has_task()) continue;
       const proto::Task& task = send->message->task();
       world_.checker.check_assignment(task, state_);

@@ -76,6 +76,7 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
 
   void receive_frame(SessionId session_id, const std::string& payload);
   void remove_session(SessionId session_id);
+  void check_deletion(const scheduler::SendMessage& send);
   void observe_record(const proto::LogRecord& record);
 
   World& world_;

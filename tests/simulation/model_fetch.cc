@@ -132,6 +132,11 @@ void ModelFetch::accept_request(Transfer& transfer) {
   for (const uint32_t run_id : transfer.request.run_ids) {
     const std::optional<ModelRun> run = holder.find_run(job_.get_seal_hash(), run_id);
     if (!run) continue;
+    if (!run->min_key.empty() &&
+        (!interval_.lower || get_key(interval_.lower->first_record) < run->min_key)) {
+      world_.record_event("partial_copy_refused");
+      continue;
+    }
     transfer.found_run_ids.push_back(run_id);
     for (const Record record : run->find_slice(interval_))
       transfer.records.emplace_back(run_id, record);

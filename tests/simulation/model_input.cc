@@ -62,7 +62,8 @@ size_t ModelRun::count_left(const ModelCut& cut) const {
   if (run_id > cut.run_id) return count_below(cut.first_record);
   const size_t upper_count = count_below(cut.first_record + kKeyIncrement);
   if (run_id < cut.run_id) return upper_count;
-  return std::clamp<size_t>(cut.ordinal, count_below(cut.first_record), upper_count);
+  return std::clamp<size_t>(cut.ordinal - std::min(cut.ordinal, omitted_count),
+                            count_below(cut.first_record), upper_count);
 }
 
 std::span<const Record> ModelRun::find_slice(const ModelInterval& interval) const {

@@ -54,6 +54,7 @@ struct StoredRun {
   proto::StoredRun description;
   std::vector<Record> records;  // Sorted.
   int64_t time_ms;              // Of its write.
+  uint64_t omitted_count = 0;   // Of the records below description.min_key.
 };
 using RunPointer = std::shared_ptr<const StoredRun>;
 
@@ -65,6 +66,8 @@ struct ModelRun {
 
   uint32_t run_id;
   std::span<const Record> records;
+  uint64_t omitted_count = 0;  // They precede `records`, and no count includes them.
+  std::string_view min_key;
 };
 
 // One version of a file.

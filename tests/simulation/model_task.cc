@@ -181,6 +181,9 @@ bool ModelTask::draw_modification() {
 
 Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reader,
                             double progress_share) {
+  const std::string& min_key = task_.map().min_key();
+  const size_t omitted_count =
+      std::erase_if(records, [&](Record record) { return get_key(record) < min_key; });
   const uint64_t size_bytes = records.size() * kRecordSize;
   Hardware& hardware = worker_.get_hardware();
   RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
@@ -203,12 +206,16 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   description.set_name(summary.name());
   description.set_split_id(task_.map().split_id());
   description.set_stored_bytes(size_bytes);
+  if (omitted_count > 0) {
+    description.set_min_key(min_key);
+    world_.record_event("partial_copy_stored");
+  }
   const auto run = std::make_shared<StoredRun>(
-      StoredRun{description, std::move(records), world_.loop.get_time()});
+      StoredRun{description, std::move(records), world_.loop.get_time(), omitted_count});
   sort_stably(run->records);
   if (reader.has_ended() && !proto::is_segment(task_.map()))
     *run->description.mutable_split() = reader.get_split();
-  world_.waste.handle_stored_run(description);
+  world_.waste.handle_stored_run(task_.attempt(), description);
   worker_.get_disk().runs[run_set_->get_id()][summary.name()] = run;
   world_.losses.record_relocatable_runs(worker_.get_node());
   return {};
@@ -232,6 +239,8 @@ Status ModelTask::run_query() {
   for (const uint32_t run_id : run_ids) {
     const std::optional<ModelRun> run = worker_.find_run(job_->get_seal_hash(), run_id);
     if (!run) return fail_task(proto::TaskFailure::RUN_MISSING, "a run is missing");
+    world_.checker.check_condition(run->min_key.empty() || is_aborted_,
+                                   "a query counts a partial copy:", task_.attempt().attempt_id());
     QueriedModelRun queried_run(*run);
     RS_CHECK(evaluator.add_run(queried_run).ok());
   }

@@ -431,6 +431,7 @@ void ModelWorker::check_map_is_needed(const proto::MapTask& map) const {
       if (runs == worker->disk_.runs.end() || !runs->second.contains(name) ||
           runs->second.at(name)->time_ms > time_ms)
         continue;
+      if (runs->second.at(name)->description.min_key() > map.min_key()) continue;
       world_.checker.check_condition(std::ranges::count(map.skipped_run_names(), name) > 0 ||
                                          world_.loop.get_time() - time_ms < kMaxRoundTripMs,
                                      "I6: a map reran although its run is on healthy worker",
@@ -444,7 +445,10 @@ std::optional<ModelRun> ModelWorker::find_run(uint64_t seal_hash, uint32_t run_i
   const uint64_t name = memory_.job->ranks->run_names(static_cast<int>(run_id));
   if (const auto runs = disk_.runs.find(get_run_set_id()); runs != disk_.runs.end()) {
     const auto run = runs->second.find(name);
-    if (run != runs->second.end()) return ModelRun{run_id, run->second->records};
+    if (run != runs->second.end()) {
+      const StoredRun& stored = *run->second;
+      return ModelRun{run_id, stored.records, stored.omitted_count, stored.description.min_key()};
+    }
   }
   proto::WorkerMessage message;
   message.mutable_runs_lost()->set_run_set_id(get_run_set_id());

@@ -329,6 +329,17 @@ void add_large_stream(World& world) {
                                 "a stream was read twice");
 }
 
+// The record count gives the stream checkpoints; see ModelSplitReader::record_run_start.
+void kill_holder_of_stream(World& world) {
+  world.input.write_file(fmt::format("{}/stream.dat.zst", kInputUrl),
+                         {world.input.draw_records(6 * kRecordsPerMap + 1)});
+  wait_for_event(world, "REDUCE_TASK");
+  const auto& holder = *std::ranges::max_element(
+      world.workers, {}, [](const auto& worker) { return worker->get_disk().get_used_bytes(); });
+  select_victim(world, holder->get_node()).kill_process(/*is_silent=*/false);
+  wait_for_event(world, "segment_recomputed", 3);
+}
+
 std::vector<ModelWorker*> find_mappers(World& world) {
   std::vector<ModelWorker*> workers = get_all_workers(world);
   std::erase_if(workers, [](ModelWorker* worker) {
@@ -771,6 +782,13 @@ std::span<const Scenario> get_scenarios() {
        .range_count = 200,
        .excess_seconds = 33,
        .verifier_count = 3},  // The other three are isolated.
+      {.name = "lost-stream",
+       .description = "The holder of a stream with checkpoints is killed as the reduces start",
+       .shape = make_shape(16, 32),
+       .inject_faults = kill_holder_of_stream,
+       .max_seconds = 9,
+       .max_verification_seconds = 2,
+       .max_map_rerun_count = 0},
       {.name = "revocation-during-drain",
        .description = "The commit revokes a range while a drained worker's stream is mapped again",
        .shape = make_shape(16, 32),

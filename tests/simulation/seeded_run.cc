@@ -129,6 +129,15 @@ WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
   return shape;
 }
 
+WorldShape draw_stream_shape(uint64_t seed, EventLoop& loop) {
+  WorldShape shape = draw_shape(seed, loop);
+  shape.worker_count = loop.draw_integer(3, 12);
+  shape.has_compressed_input = true;
+  shape.file_record_counts.resize(loop.draw_integer(1, 5));
+  for (int64_t& record_count : shape.file_record_counts) record_count = loop.draw_integer(0, 700);
+  return shape;
+}
+
 void run_with_random_faults(World& world, bool has_capacity_faults) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;

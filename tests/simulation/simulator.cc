@@ -19,6 +19,7 @@ struct Options {
   std::string scenario_name;
   bool has_capacity_faults = false;
   bool has_dataset = false;
+  bool has_long_streams = false;
   bool is_traced = false;
 };
 
@@ -38,6 +39,7 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
     crash_message = fmt::format("FAILED seed={}: crashed\n", seed);
     World world(seed, options.is_traced, [&](EventLoop& loop) {
       if (scenario != nullptr) return scenario->shape;
+      if (options.has_long_streams) return draw_stream_shape(seed, loop);
       return options.has_dataset ? draw_dataset_shape(loop) : draw_shape(seed, loop);
     });
     if (scenario != nullptr) {
@@ -87,6 +89,8 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::IsMember(names).description(""));
   app.add_flag("--capacity-faults", options.has_capacity_faults,
                "Also hang disks permanently, and drain the workers that can decode a file");
+  app.add_flag("--streams", options.has_long_streams,
+               "Sort a few compressed files of several runs each");
   app.add_flag("--dataset", options.has_dataset, "Run the transactions of a dataset");
   app.add_flag("--trace", options.is_traced, "Print every fault, task and event");
 }

@@ -31,22 +31,43 @@ std::set<uint64_t> list_segment_runs(const proto::MapTask& map) {
 
 }  // namespace
 
+bool needs_key_below(const proto::JobRecord& job, const std::string& key) {
+  for (int index = 0; index < job.ranges_size(); ++index) {
+    if (!job.accepted_files().contains(index) &&
+        job.ranges(index).windows(0).interval().lower().key() < key) {
+      return true;
+    }
+  }
+  return !proto::is_sealed(job) && !key.empty();
+}
+
 void WasteChecker::TaskHistory::record_loss(LostRuns runs) {
   ++loss_count;
   lost_runs.push_back(std::move(runs));
+}
+
+void WasteChecker::TaskHistory::record_insufficient_copies(const proto::JobRecord& job) {
+  LostRuns lost;
+  std::erase_if(min_keys, [&](const auto& entry) {
+    if (!needs_key_below(job, entry.second)) return false;
+    lost.names.insert(entry.first);
+    return true;
+  });
+  if (!lost.names.empty()) record_loss(std::move(lost));
 }
 
 void WasteChecker::TaskHistory::match_lost_runs(const proto::Task& task,
                                                 const proto::MappedSplit& result) {
   const proto::MapTask& map = task.map();
   const std::string& attempt_id = task.attempt().attempt_id();
+  const bool follows_segment = std::exchange(is_last_attempt_segment, proto::is_segment(map));
   if (!proto::is_segment(map)) {
     // A new leader has no run starts, so it reads the whole split instead of adopting segments.
     const bool continues_recovery =
         std::ranges::any_of(unfinished_segment_ids,
                             [&](const auto& id) { return !has_same_leader(attempt_id, id); }) ||
         std::ranges::any_of(lost_runs, [&](const LostRuns& lost) {
-          return lost.is_divided && std::ranges::any_of(lost.names, [&](uint64_t name) {
+          return follows_segment && std::ranges::any_of(lost.names, [&](uint64_t name) {
                    return std::ranges::count(map.skipped_run_names(), name) == 0;
                  });
         });
@@ -114,15 +135,19 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   JobHistory& job = jobs_[attempt.job_id()];
   if (task.has_map()) handle_map(task, record, job);
   TaskHistory& history = job.tasks[key];
+  world_.checker.check_condition(
+      !needs_key_below(record, task.map().min_key()),
+      "a map omits records of an unaccepted range:", attempt.attempt_id());
+  history.record_insufficient_copies(record);
   if (history.attempt_count > history.loss_count || proto::is_segment(task.map()))
     world_.losses.handle_repeated_assignment();
+  if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
+  job.input_bytes = std::max(job.input_bytes, record.input_bytes());
+  history.optional_attempt_bytes.resize(history.count_optional_attempts());
   if (const auto result = record.mapped_splits().find(key.second);
       task.has_map() && result != record.mapped_splits().end()) {
     history.match_lost_runs(task, result->second);
   }
-  if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
-  job.input_bytes = std::max(job.input_bytes, record.input_bytes());
-  history.optional_attempt_bytes.resize(history.count_optional_attempts());
   ++history.attempt_count;
   if (history.count_optional_attempts() > history.optional_attempt_bytes.size())
     history.optional_attempt_bytes.push_back(history.attempt_bytes.back());
@@ -289,8 +314,10 @@ void WasteChecker::handle_result(Node node, const proto::TaskResult& result) {
   }
 }
 
-void WasteChecker::handle_stored_run(const proto::StoredRun& run) {
+void WasteChecker::handle_stored_run(const proto::Attempt& attempt, const proto::StoredRun& run) {
   split_ids_[run.name()] = run.split_id();
+  jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, run.split_id()}].min_keys[run.name()] =
+      run.min_key();
 }
 
 void WasteChecker::record_run_losses(uint64_t run_set_id, const std::vector<uint64_t>& names) {

@@ -17,6 +17,9 @@ namespace rangesort::simulation {
 
 struct World;
 
+// Whether `job` may still read a record that a partial copy with the min_key `key` omits.
+bool needs_key_below(const proto::JobRecord& job, const std::string& key);
+
 class WasteChecker {
  public:
   struct Totals {
@@ -44,7 +47,7 @@ class WasteChecker {
 
   void handle_result(Node node, const proto::TaskResult& result);
   void handle_session_end(Node node) { ++session_end_counts_[node]; }
-  void handle_stored_run(const proto::StoredRun& run);
+  void handle_stored_run(const proto::Attempt& attempt, const proto::StoredRun& run);
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
   // For each split, that is one attempt of it, or one of each segment with any of these runs.
@@ -85,12 +88,16 @@ class WasteChecker {
     std::set<RunPointer> slow_copies;
     std::string last_attempt_id;
     bool is_last_attempt_lost = false;
+    bool is_last_attempt_segment = false;
     std::vector<LostRuns> lost_runs;
+    std::map<uint64_t, std::string> min_keys;      // By name, of the last copy.
     std::set<std::string> unfinished_segment_ids;  // Of attempts.
 
     uint64_t count_optional_attempts() const;
     uint64_t get_optional_bytes() const;
     void record_loss(LostRuns runs);
+    // A partial copy is lost once `job` needs a record that it omits.
+    void record_insufficient_copies(const proto::JobRecord& job);
     // Adds to loss_count if `task` continues a recovery whose first segment has used the loss.
     void match_lost_runs(const proto::Task& task, const proto::MappedSplit& result);
     // Counts as a loss, unless the last attempt is lost already.

@@ -47,9 +47,11 @@ void JobExecution::advance_stages() {
   if (!is_interrupted()) advance_mapping();
   planning_.replan_after_scratch_error();
   if (is_interrupted()) return;
-  for (const uint32_t range_index : commit_.advance()) {
+  const std::vector<uint32_t> revoked_indexes = commit_.advance();
+  for (const uint32_t range_index : revoked_indexes) {
     if (reduces_) reduces_->rerun_range(range_index);
   }
+  if (maps_ && !revoked_indexes.empty()) maps_->handle_ranges_revoked();
   if (is_interrupted() || is_published()) return;
   // The inventories give the stored sizes of the runs that these maps skipped.
   if (maps_ && !inherited_results_.empty() && !maps_->is_awaiting_runs())

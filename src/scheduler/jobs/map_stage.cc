@@ -134,6 +134,7 @@ void MapStage::fill_task(proto::Task& task) const {
   map = create_map_task(job_.job, entry.split, catalog_.get_extents(index));
   map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
+  map.set_min_key(catalog_.choose_min_key());
   map.set_needs_compression(needs_compression_);
   map.set_checks_input_if_full(checks_input_if_full(index));
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);

@@ -63,6 +63,8 @@ class MapStage final : public Stage {
   // The holder has failed to read the run, but may recover.
   void handle_run_timeout(const Worker& worker, RunName name, const std::string& reason);
 
+  void handle_ranges_revoked() { catalog_.delete_insufficient_copies(); }
+
   // Call before adopting a map. That of a whole split precedes segments that have not started. A
   // rerun from an earlier epoch continues although its runs seem available, because this epoch has
   // yet to find out which holders are slow or unreachable.

@@ -10,6 +10,32 @@
 namespace rangesort::scheduler {
 namespace {
 
+// The filter costs a map what the sorting and writing of a fifth of its records do.
+constexpr double kMinOmittedFraction = 0.25;
+
+// Returns the number of ranges before the first that may have to be written.
+int count_finished_ranges(const proto::JobRecord& job) {
+  int count = 0;
+  while (proto::is_sealed(job) && count < job.ranges_size() && job.accepted_files().contains(count))
+    ++count;
+  return count;
+}
+
+// Whether a copy that omits the records below `min_key` serves every range after `finished_count`.
+bool is_sufficient(const proto::JobRecord& job, int finished_count, const std::string& min_key) {
+  return finished_count > 0 &&
+         (finished_count == job.ranges_size() ||
+          min_key <= job.ranges(finished_count).windows(0).interval().lower().key());
+}
+
+proto::CoordinatorMessage create_deletion(const proto::JobRecord& job,
+                                          const std::vector<RunName>& names) {
+  proto::CoordinatorMessage message;
+  message.mutable_run_deletion()->set_run_set_id(job.run_set_id());
+  message.mutable_run_deletion()->mutable_run_names()->Add(names.begin(), names.end());
+  return message;
+}
+
 std::optional<uint32_t> find_index(const std::map<uint64_t, uint32_t>& indexes, uint64_t key) {
   const auto match = indexes.find(key);
   return match == indexes.end() ? std::nullopt : std::optional(match->second);
@@ -20,11 +46,8 @@ void delete_runs(Context& context, WorkerTable& workers, const proto::JobRecord&
                  WorkerIndex holder, const std::vector<RunName>& names) {
   if (names.empty()) return;
   workers.get_worker(holder).deletions.needs_request = true;
-  proto::CoordinatorMessage message;
-  message.mutable_run_deletion()->set_run_set_id(job.run_set_id());
-  message.mutable_run_deletion()->mutable_run_names()->Add(names.begin(), names.end());
   context.run_when_durable([&context, &workers, session_id = workers.get_worker(holder).session_id,
-                            message = std::move(message)] {
+                            message = create_deletion(job, names)] {
     if (workers.find_by_session(session_id) != nullptr) context.send_message(session_id, message);
   });
 }
@@ -94,9 +117,36 @@ std::optional<uint32_t> RunCatalog::find_split_of_run(RunName name) const {
   return find_index(indexes_by_run_, name);
 }
 
+std::string RunCatalog::choose_min_key() const {
+  const proto::JobRecord& job = job_.job;
+  const int count = count_finished_ranges(job);
+  if (count == job.ranges_size() || count < kMinOmittedFraction * job.ranges_size()) return "";
+  return job.ranges(count).windows(0).interval().lower().key();
+}
+
+void RunCatalog::delete_insufficient_copies() {
+  const int finished_count = count_finished_ranges(job_.job);
+  std::erase_if(min_keys_, [&](const auto& entry) {
+    const auto [name, holder] = entry.first;
+    if (is_sufficient(job_.job, finished_count, entry.second)) return false;
+    if (runs_.get_runs_on(holder).contains(name)) delete_partial_copy(name, holder);
+    return true;
+  });
+}
+
+// A deletion that waited for the log could follow the map that replaces the copy.
+void RunCatalog::delete_partial_copy(RunName name, WorkerIndex holder) {
+  runs_.remove_copy(name, holder);
+  Worker& worker = job_.cluster.workers.get_worker(holder);
+  worker.deletions.needs_request = true;
+  job_.context.send_message(worker.session_id, create_deletion(job_.job, {name}));
+}
+
 size_t RunCatalog::add_stored_runs(
     const Worker& holder, const google::protobuf::RepeatedPtrField<proto::StoredRun>& runs) {
   std::vector<RunName> unused_names;
+  size_t used_count = 0;
+  std::optional<int> finished_count;
   for (const proto::StoredRun& run : runs) {
     const std::optional<uint32_t> index = find_split(run.split_id());
     if (!index || (entries_[*index].is_mapped &&
@@ -104,7 +154,18 @@ size_t RunCatalog::add_stored_runs(
       unused_names.push_back(run.name());
       continue;
     }
-    entries_[*index].stored_bytes_by_run[run.name()] = run.stored_bytes();
+    min_keys_.erase({run.name(), holder.index});
+    if (run.min_key().empty()) {
+      entries_[*index].stored_bytes_by_run[run.name()] = run.stored_bytes();
+    } else {
+      if (!finished_count) finished_count = count_finished_ranges(job_.job);
+      if (!is_sufficient(job_.job, *finished_count, run.min_key())) {
+        delete_partial_copy(run.name(), holder.index);
+        continue;
+      }
+      min_keys_[{run.name(), holder.index}] = run.min_key();
+    }
+    ++used_count;
     indexes_by_run_[run.name()] = *index;
     runs_.add_copy(run.name(), holder.index);
   }
@@ -112,7 +173,7 @@ size_t RunCatalog::add_stored_runs(
   for (const proto::StoredRun& run : runs) {
     if (run.has_split()) try_add_result(run.split());
   }
-  return runs.size() - unused_names.size();
+  return used_count;
 }
 
 bool RunCatalog::exchange_results(const Worker& holder, const proto::RunInventory& inventory) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "partition/splits.h"
@@ -40,6 +42,12 @@ class RunCatalog {
   std::optional<uint32_t> find_split(uint64_t split_id) const;
   std::optional<uint32_t> find_split_of_run(RunName name) const;
 
+  // Returns the least key that an unaccepted range may hold, if enough ranges precede it for a map
+  // to gain by omitting their records. Otherwise returns an empty key.
+  std::string choose_min_key() const;
+  // Call after a range is revoked. Deletes the partial copies that lack records of it.
+  void delete_insufficient_copies();
+
   // Returns the number of `runs` that the job has a use for.
   size_t add_stored_runs(const Worker& holder,
                          const google::protobuf::RepeatedPtrField<proto::StoredRun>& runs);
@@ -58,6 +66,7 @@ class RunCatalog {
   void set_result(uint32_t index, const proto::MappedSplit& result);
   void delete_copies(const std::map<RunName, uint64_t>& stored_bytes_by_run);
   void log_input_size();
+  void delete_partial_copy(RunName name, WorkerIndex holder);
 
   ExecutionContext& job_;
   RunTable& runs_;
@@ -66,6 +75,8 @@ class RunCatalog {
   std::vector<Entry> entries_;
   std::map<uint64_t, uint32_t> indexes_by_split_id_;
   std::map<RunName, uint32_t> indexes_by_run_;
+  // Of partial copies, also of some that `runs_` no longer has.
+  std::map<std::pair<RunName, WorkerIndex>, std::string> min_keys_;
   std::set<uint32_t> changed_indexes_;
   uint32_t unmapped_count_ = 0;
   uint32_t estimated_count_ = 0;
