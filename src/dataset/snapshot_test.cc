@@ -118,6 +118,12 @@ TEST(SnapshotTest, RefusesTheLastChangeOfEachConflict) {
         format_claim("r", 0), format_commit("r", 10),
         "{vacuum {partition: 'a' released_paths: 'a'}}"},
        "no retired output"},
+      {{begin, "{begin {transaction_id: 'r' partition: 'b' output_path: 'b'}}"}, "open already"},
+      {{"{restore {partition: 'b'}}"}, "does not exist"},
+      {{"{discard {partition: 'a' table_id: 't'}}"}, "has not expired"},
+      {{"{move {partition: 'a' table {table_id: 't' row_count: 1}}}"}, "only aliases"},
+      {{begin, "{move {partition: 'a'}}"}, "has the open transaction"},
+      {{""}, "has no changes"},
       {{"{}"}, "unknown kind"},
   };
   for (const auto& [changes, expected_message] : test_cases) {
@@ -130,6 +136,12 @@ TEST(SnapshotTest, RefusesTheLastChangeOfEachConflict) {
     EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
     EXPECT_THAT(get_message(status), HasSubstr(expected_message));
   }
+}
+
+TEST(SnapshotTest, RefusesALogThatStartsWithoutSettings) {
+  proto::DatasetSnapshot snapshot;
+  EXPECT_THAT(get_message(apply_changes({format_begin("a")}, snapshot)),
+              HasSubstr("must start with `configure`"));
 }
 
 TEST(SnapshotTest, RebuildTakesThePositionOfItsOutputsAtTheCommit) {
