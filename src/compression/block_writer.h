@@ -22,27 +22,27 @@ enum SequenceValue : size_t { kLiteralLength, kMatchLength, kOffset, kSequenceVa
 
 struct ParsedBlock {
   size_t sequence_count = 0;  // From 1 to 32,511.
-  // An array for each SequenceValue, as the format stores it. Offsets are below 2^18.
+  // An array for each SequenceValue, as the format stores it, which vectors may read beyond its
+  // end. Offsets are below 2^18.
   std::array<const uint32_t*, kSequenceValueCount> values{};
   std::span<const std::byte> literals;  // Those of the sequences, then the rest of the block.
 };
 
-// Requires has_avx512(). Not thread-safe.
+// Requires has_avx2(). Not thread-safe.
 class BlockWriter {
  public:
   // The next block describes its tables. With `rebuilds_tables`, they are built from that block.
   void start_frame(bool rebuilds_tables);
 
   // Writes a block without its header, and returns its size. Returns 0 if it might exceed `output`
-  // or a sequence needs too many bits; the frame cannot be continued then.
-  RS_AVX512 size_t write_block(const ParsedBlock& block, std::span<std::byte> output);
+  // or a sequence is too long; the frame cannot be continued then.
+  RS_AVX2 size_t write_block(const ParsedBlock& block, std::span<std::byte> output);
 
  private:
-  RS_AVX512 void build_sequence_tables(const ParsedBlock& block);
-  RS_AVX512 std::byte* write_literals(std::span<const std::byte> literals, std::byte* output);
-  // These two return null if a sequence has no code or needs too many bits.
-  RS_AVX512 std::byte* write_sequence_section(const ParsedBlock& block, std::byte* output);
-  RS_AVX512 std::byte* write_sequence_stream(const ParsedBlock& block, std::byte* output) const;
+  RS_AVX2 void build_sequence_tables(const ParsedBlock& block);
+  RS_AVX2 std::byte* write_literals(std::span<const std::byte> literals, std::byte* output);
+  // Returns null if a sequence has no code or is too long.
+  RS_AVX2 std::byte* write_sequence_section(const ParsedBlock& block, std::byte* output);
 
   std::array<FseTable, kSequenceValueCount> sequence_tables_;
   // A symbol that has occurred keeps a code, so that rare ones cause few rebuilds.

@@ -40,9 +40,9 @@ SymbolTable distribute_states(std::span<const uint32_t> counts, uint32_t state_c
 }
 
 // Section 4.1.1.
-RS_AVX512 std::vector<std::byte> describe_shares(const SymbolTable& shares, int accuracy_log) {
+RS_AVX2 std::vector<std::byte> describe_shares(const SymbolTable& shares, int accuracy_log) {
   constexpr uint32_t kMaxZeroRepeatCount = 3;
-  std::array<std::byte, FseTable::kMaxDescriptionBytes + sizeof(__m512i)> description;
+  std::array<std::byte, FseTable::kMaxDescriptionBytes + sizeof(uint64_t) + 1> description;
   BitWriter writer(description.data());
   writer.write_field(accuracy_log - 5, 4);
   size_t symbol = 0;
@@ -118,26 +118,28 @@ ByteTable compute_code_lengths(const ByteTable& counts, size_t total_count) {
 
 // Section 4.2.1.2: a size, a table, and the weights of all symbols but the last, in two states.
 // Requires: the weights are not all equal.
-RS_AVX512 std::vector<std::byte> describe_weights(const ByteTable& weights) {
+RS_AVX2 std::vector<std::byte> describe_weights(const ByteTable& weights) {
   constexpr int kAccuracyLog = 6;
   constexpr size_t kWeightCount = HuffmanTable::kSymbolCount - 1;
   std::array<uint32_t, HuffmanTable::kMaxCodeBits + 1> counts{};
   for (const uint32_t weight : std::span(weights).first(kWeightCount)) ++counts[weight];
   FseTable table;
   table.build_from_counts(counts, kAccuracyLog);
-  std::vector<std::byte> description(table.description.size() + kWeightCount + sizeof(__m512i));
+  std::vector<std::byte> description(table.description.size() + kWeightCount + sizeof(uint64_t) +
+                                     1);
   BitWriter writer(std::ranges::copy(table.description, &description[1]).out);
   std::array<uint8_t, 2> states{};
   for (size_t index = kWeightCount; index-- > 0;) {
     uint8_t& state = states[index % 2];
-    const uint32_t bias = table.bit_count_biases[weights[index]];
+    const auto transitions =
+        std::span(table.transitions).subspan(weights[index] << kAccuracyLog, 1 << kAccuracyLog);
     if (index + states.size() >= kWeightCount) {
       // A decoder ends when it lacks bits, so start where the symbol needs the most.
-      state = -bias;
+      state = std::ranges::max(transitions);
     } else {
-      writer.write_field(state, (state + bias) / FseTable::kMaxStateCount);
+      writer.write_field(state, transitions[state] >> 8);
+      state = transitions[state];
     }
-    state = table.next_states[weights[index] * FseTable::kMaxStateCount + state];
   }
   writer.write_field(states[1], kAccuracyLog);
   writer.write_field(states[0], kAccuracyLog);
@@ -146,46 +148,33 @@ RS_AVX512 std::vector<std::byte> describe_weights(const ByteTable& weights) {
   return description;
 }
 
-// Returns the entries of 32 `indexes` modulo 128 in `table`.
-RS_AVX512_INLINE __m512i look_up_entries(const uint16_t* table, __m512i indexes) {
-  return _mm512_mask_blend_epi16(
-      _mm512_test_epi16_mask(indexes, _mm512_set1_epi16(64)),
-      _mm512_permutex2var_epi16(load_vector(table), indexes, load_vector(table + 32)),
-      _mm512_permutex2var_epi16(load_vector(table + 64), indexes, load_vector(table + 96)));
-}
-
 }  // namespace
 
-RS_AVX512 void FseTable::build_from_counts(std::span<const uint32_t> counts, int accuracy_log) {
-  constexpr uint16_t kAbsentBias = 0xff00;
+RS_AVX2 void FseTable::build_from_counts(std::span<const uint32_t> counts, int accuracy_log) {
   const uint32_t state_count = 1U << accuracy_log;
   SymbolTable shares = distribute_states(counts, state_count);
   description = describe_shares(shares, accuracy_log);
 
   // This inverts the decoding table of section 4.1.1.
-  std::array<uint8_t, kMaxStateCount> symbols_by_state{};
+  std::array<uint8_t, 1 << kMaxAccuracyLog> symbols_by_state{};
   const uint32_t step = state_count / 2 + state_count / 8 + 3;
   for (uint32_t symbol = 0, state = 0; symbol < counts.size(); ++symbol) {
-    const uint32_t share = shares[symbol];
-    const uint32_t max_bit_count = accuracy_log + 1 - std::bit_width(share);
-    bit_count_biases[symbol] =
-        share == 0 ? kAbsentBias
-                   : max_bit_count * kMaxStateCount + state_count - (share << max_bit_count);
-    for (uint32_t count = 0; count < share; ++count, state = (state + step) % state_count) {
+    for (uint32_t count = 0; count < shares[symbol];
+         ++count, state = (state + step) % state_count) {
       symbols_by_state[state] = symbol;
     }
   }
-  next_states.resize(counts.size() * kMaxStateCount);
+  transitions.assign(counts.size() * state_count, kAbsentBitCount << 8);
   for (uint32_t state = 0; state < state_count; ++state) {
     const uint32_t symbol = symbols_by_state[state];
     const uint32_t high_bits = shares[symbol]++;
     const uint32_t bit_count = accuracy_log + 1 - std::bit_width(high_bits);
-    std::fill_n(&next_states[symbol * kMaxStateCount + (high_bits << bit_count) - state_count],
-                1 << bit_count, state);
+    std::fill_n(&transitions[symbol * state_count + (high_bits << bit_count) - state_count],
+                1 << bit_count, bit_count << 8 | state);
   }
 }
 
-RS_AVX512 bool HuffmanTable::build_from_sample(std::span<const std::byte> sample) {
+RS_AVX2 bool HuffmanTable::build_from_sample(std::span<const std::byte> sample) {
   ByteTable counts{};
   for (const std::byte symbol : sample) ++counts[static_cast<size_t>(symbol)];
   const ByteTable lengths = compute_code_lengths(counts, sample.size());
@@ -203,7 +192,8 @@ RS_AVX512 bool HuffmanTable::build_from_sample(std::span<const std::byte> sample
   }
   ByteTable weights;
   for (size_t symbol = 0; symbol < kSymbolCount; ++symbol) {
-    entries_[symbol] = lengths[symbol] << kLengthShift | next_codes[lengths[symbol]]++;
+    codes_[symbol] = next_codes[lengths[symbol]]++;
+    code_lengths_[symbol] = lengths[symbol];
     weights[symbol] = max_length + 1 - lengths[symbol];
   }
   description_ = describe_weights(weights);
@@ -211,35 +201,26 @@ RS_AVX512 bool HuffmanTable::build_from_sample(std::span<const std::byte> sample
 }
 
 // Writes the symbols from last to first.
-RS_AVX512 std::byte* HuffmanTable::write_stream(const std::byte* symbols, size_t symbol_count,
-                                                std::byte* output) const {
-  constexpr size_t kGroupSize = 32;
-  constexpr uint32_t kCodeMask = (1 << kLengthShift) - 1;
-  constexpr uint64_t kLowBytes = 0x5555'5555'5555'5555;
-  const auto reversed_indexes = __m512i(0x1e'001f - make_lane_indexes() * 0x2'0002);
+RS_AVX2 std::byte* HuffmanTable::write_stream(const std::byte* symbols, size_t symbol_count,
+                                              std::byte* output) const {
+  constexpr size_t kGroupSize = BitWriter::kMaxAddedBits / kMaxCodeBits;
   BitWriter writer(output);
-  for (size_t group = divide_rounding_up(symbol_count, kGroupSize); group-- > 0;) {
-    const uint64_t group_mask = make_mask(symbol_count - group * kGroupSize) & UINT32_MAX;
-    const __m512i indexes = _mm512_maskz_permutexvar_epi8(
-        kLowBytes, reversed_indexes,
-        _mm512_maskz_loadu_epi8(group_mask, symbols + group * kGroupSize));
-    const auto entries = U32x16(_mm512_maskz_mov_epi16(
-        ~make_mask(_lzcnt_u32(group_mask)),
-        _mm512_mask_blend_epi16(_mm512_test_epi16_mask(indexes, _mm512_set1_epi16(128)),
-                                look_up_entries(entries_, indexes),
-                                look_up_entries(entries_ + 128, indexes))));
-    // Concatenate two codes, and then four.
-    const U32x16 first_lengths = entries >> kLengthShift & 15;
-    const auto pairs = U64x8((entries & kCodeMask) | (entries >> 16 & kCodeMask) << first_lengths);
-    const auto pair_lengths = U64x8(first_lengths + (entries >> (16 + kLengthShift)));
-    writer.write_fields((pairs & UINT32_MAX) | pairs >> 32 << (pair_lengths & UINT32_MAX),
-                        (pair_lengths & UINT32_MAX) + (pair_lengths >> 32));
+  while (symbol_count % kGroupSize > 0) {
+    const auto symbol = static_cast<size_t>(symbols[--symbol_count]);
+    writer.write_field(codes_[symbol], code_lengths_[symbol]);
+  }
+  for (const std::byte* end = symbols + symbol_count; end != symbols; writer.flush_bytes()) {
+#pragma GCC unroll 5
+    for (size_t count = 0; count < kGroupSize; ++count) {
+      const auto symbol = static_cast<size_t>(*--end);
+      writer.add_bits(codes_[symbol], code_lengths_[symbol]);
+    }
   }
   return writer.finish_stream();
 }
 
-RS_AVX512 std::byte* HuffmanTable::write_streams(std::span<const std::byte> symbols,
-                                                 std::byte* output) const {
+RS_AVX2 std::byte* HuffmanTable::write_streams(std::span<const std::byte> symbols,
+                                               std::byte* output) const {
   std::array<uint16_t, 3> jump_table{};
   const size_t stream_symbol_count = divide_rounding_up(symbols.size(), 4);
   std::byte* next = output + sizeof jump_table;

@@ -14,10 +14,9 @@
 namespace rangesort::compression {
 namespace {
 
-// Smaller records have too few equal bytes, and the fields of larger ones take long to choose.
+// Smaller records have too few equal bytes.
 constexpr uint32_t kMinRecordSize = 16;
-constexpr uint32_t kMaxRecordSize = 1024;
-// A probe takes as long as RecordFrameEncoder saves on 6 frames. It needs this many to follow.
+// A probe takes as long as RecordFrameEncoder saves on 8 frames. It needs this many to follow.
 constexpr uint64_t kMinProbeInterval = 16;
 constexpr uint64_t kMaxProbeInterval = 1024;
 
@@ -29,13 +28,15 @@ FrameEncoder::FrameEncoder(std::span<std::byte> workspace, uint32_t record_size,
       remaining_bytes_(total_content_bytes),
       workspace_(take_prefix(workspace, kWorkspaceBytes)),
       decoder_workspace_(workspace_.subspan(RecordMatcher::kWorkspaceBytes)),
-      may_probe_(has_avx512() && record_size >= kMinRecordSize && record_size <= kMaxRecordSize) {}
+      may_probe_(has_avx2() && record_size >= kMinRecordSize &&
+                 record_size <= RecordMatcher::kMaxRecordSize) {}
 
 Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const std::byte> content,
                                                               std::span<std::byte> output) {
-  // Another size shows that the records have changed.
-  const auto [smaller_bytes, larger_bytes] = std::minmax(last_frame_bytes_, probe_frame_bytes_);
-  const bool has_changed = smaller_bytes <= larger_bytes - larger_bytes / 5;
+  // Another size shows that the records have changed. Smaller frames, as with a hot key, do not
+  // replace fields that suit the other records.
+  const bool has_changed = 4 * last_frame_bytes_ >= 5 * probe_frame_bytes_ ||
+                           (!record_encoder_ && 4 * probe_frame_bytes_ >= 5 * last_frame_bytes_);
   const bool probes =
       may_probe_ && remaining_bytes_ >= kMinProbeInterval * kMaxFrameContentBytes &&
       frames_since_probe_ >= (has_changed ? min_probe_interval_ : kMaxProbeInterval);
@@ -58,8 +59,11 @@ Result<size_t> FrameEncoder::probe_encoders(std::span<const std::byte> content,
   // The library passes quickly over records that are mostly literals.
   if (library_bytes > content.size() / 2) return library_bytes;
   record_encoder_.emplace(record_size_, choose_fields(content, record_size_));
-  // The time that is saved pays for storing twice these extra bytes.
-  const size_t max_bytes = library_bytes + std::min(library_bytes / 8, content.size() / 64);
+  // The library's time grows with its output, and both encoders take as long at a ratio of 24.
+  // Where stored bytes cost the most, the time that is saved just pays for the extra bytes.
+  const size_t max_bytes =
+      std::min(library_bytes + content.size() / 128,
+               std::max(9 * library_bytes, content.size() / 24) / 8 - content.size() / 24 / 8);
   if (const size_t size_bytes = encode_and_verify(content, output, max_bytes)) return size_bytes;
   record_encoder_.reset();
   return encode_with_library(content, output);

@@ -27,7 +27,7 @@ class FrameEncoderTest : public testing::Test {
   static constexpr size_t kRecordCount = kMaxFrameContentBytes / kRecordSize;
 
   void SetUp() override {
-    if (!has_avx512()) GTEST_SKIP() << "only libzstd writes frames without AVX-512";
+    if (!has_avx2()) GTEST_SKIP() << "only libzstd writes frames without AVX2";
   }
 
   // Returns the size of the frame, or 0 if the encoder declines.
@@ -39,16 +39,17 @@ class FrameEncoderTest : public testing::Test {
     return frame.size();
   }
 
-  // Each record has a random number, and one of 50 values of 24 bytes. With `shifts_value`, that is
-  // at a random offset, where only the library finds it.
+  // Each record has one of 50 values of 24 bytes between two random numbers. With `shifts_value`,
+  // that is at a random offset, where only the library finds it.
   Bytes make_frame_content(bool shifts_value) {
     Bytes content(kRecordCount * kRecordSize);
     const auto generate_bytes = [](std::byte* bytes, size_t count, auto&& random) {
       std::generate_n(bytes, count, [&] { return static_cast<std::byte>(random()); });
     };
     for (size_t offset = 0; offset < content.size(); offset += kRecordSize) {
-      generate_bytes(&content[offset + 10], 3, random_);
-      generate_bytes(&content[offset + 30 + (shifts_value ? random_() % 70 : 0)], 24,
+      generate_bytes(&content[offset + 26], 4, random_);
+      generate_bytes(&content[offset + 54], 4, random_);
+      generate_bytes(&content[offset + (shifts_value ? 60 + random_() % 40 : 30)], 24,
                      std::minstd_rand(1 + random_() % 50));
     }
     return content;
@@ -70,7 +71,7 @@ TEST_F(FrameEncoderTest, LibraryDecodesRandomRecordsWithTablesAndFieldsOfOtherRe
   constexpr int kFrameCount = 3;
   int encoded_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) {
-    const uint32_t record_size = 16 + random_() % (8U << seed % 8);
+    const uint32_t record_size = 16 + random_() % (1008 >> seed % 8);
     SCOPED_TRACE(fmt::format("seed={} record_size={}", seed, record_size));
     std::optional<RecordFrameEncoder> encoder;
     for (int index = 0; index < kFrameCount; ++index) {
@@ -97,8 +98,7 @@ TEST_F(FrameEncoderTest, LibraryDecodesEveryLengthOfLiteralsAndMatches) {
       } else {
         content[500] = content[517 + length] = std::byte{1};
       }
-      // The worst case of more literals would exceed the output.
-      EXPECT_EQ(check_round_trip(encoder, content) > 0, !varies_literals || length < 95'000);
+      EXPECT_EQ(check_round_trip(encoder, content) > 0, !varies_literals || length < 65'536);
     }
   }
 }

@@ -13,9 +13,9 @@ constexpr size_t kMaxSampleBytes = 128 * kKiB;
 constexpr size_t kTextSampleBytes = 24 * kKiB;
 // Costs in tenths of that of a literal, from the time of each and the bytes that it stores.
 constexpr int64_t kLiteralCost = 10;
-constexpr int64_t kSequenceCost = 35;
+constexpr int64_t kSequenceCost = 20;
 constexpr int64_t kOffsetCost = 15;
-constexpr int64_t kLookupCost = 7;
+constexpr int64_t kLookupCost = 3;
 // A field must save this for each record.
 constexpr int64_t kMinSaving = 1;
 
@@ -60,13 +60,13 @@ class FieldSimulator {
       : records_(records.data()), record_size_(record_size) {
     // A window and its previous record are inside the sample.
     const size_t size_bytes = std::min(records.size(), kMaxSampleBytes);
-    match_ends_.resize((size_bytes - std::min(size_bytes, sizeof(__m512i))) / record_size);
+    match_ends_.resize((size_bytes - std::min(size_bytes, size_t{64})) / record_size);
   }
 
   // Returns the best field at `offset`. Its size is 0 if no field there is worth its time.
-  RS_AVX512 Candidate choose_size(uint32_t offset) {
+  RS_AVX2 Candidate choose_size(uint32_t offset) {
     Candidate best = {{offset, 0}, kMinSaving * std::ssize(match_ends_) / 2};
-    for (const uint32_t size : {4, 6, 8, 12, 16, 24, 32}) {
+    for (const uint32_t size : {4, 6, 8, 12, 16}) {
       if (offset + size > record_size_) break;
       const int64_t saving = simulate_field({offset, size}, /*records_matches=*/false);
       if (saving > best.saving) best = {{offset, size}, saving};
@@ -75,7 +75,7 @@ class FieldSimulator {
     return best;
   }
 
-  RS_AVX512 void add_field(RecordFields::Field field) {
+  RS_AVX2 void add_field(RecordFields::Field field) {
     simulate_field(field, /*records_matches=*/true);
   }
 
@@ -93,7 +93,7 @@ class FieldSimulator {
   static constexpr size_t kFirstRow = 2;
 
   // Returns the cost of the bytes of `region` with only the matches of the previous record.
-  RS_AVX512_INLINE static int64_t estimate_cost(uint64_t equal_bits, uint64_t region) {
+  RS_AVX2_INLINE static int64_t estimate_cost(uint64_t equal_bits, uint64_t region) {
     uint64_t starts = equal_bits;
     for (uint32_t shift = 1; shift < kMinMatchBytes; ++shift) starts &= equal_bits >> shift;
     uint64_t matched = starts;
@@ -106,9 +106,8 @@ class FieldSimulator {
   }
 
   // Returns the saving in the second half of the sample, which is like the mean of a whole frame.
-  RS_AVX512 int64_t simulate_field(RecordFields::Field field, bool records_matches) {
-    constexpr uint64_t kBackwardMask = (1 << kBackwardBytes) - 1;
-    const uint64_t value_mask = make_mask(field.size);
+  RS_AVX2 int64_t simulate_field(RecordFields::Field field, bool records_matches) {
+    const uint64_t value_mask = _bzhi_u64(UINT64_MAX, field.size);
     rows_by_hash_.fill(kFirstRow - 1);
     hit_count_ = 0;
     lookup_count_ = 0;
@@ -117,26 +116,21 @@ class FieldSimulator {
     const std::byte* const windows = records_ + field.offset - kBackwardBytes + record_size;
     for (size_t row = kFirstRow; row < match_ends_.size(); ++row) {
       const std::byte* const window = windows + (row - 1) * record_size;
-      const __m512i bytes = load_vector(window);
-      const uint64_t equal_bits = _mm512_cmpeq_epi8_mask(bytes, load_vector(window - record_size));
+      const uint64_t equal_bits = compare_window(window, window - record_size);
       if ((~equal_bits >> kBackwardBytes & value_mask) == 0) continue;
-      uint16_t& entry =
-          rows_by_hash_[hash_value(window + kBackwardBytes, value_mask) % kHashTableSize];
+      uint16_t& entry = rows_by_hash_[hash_value(window + kBackwardBytes, field.size)];
       const std::byte* const source = windows + (entry - 1) * record_size;
       entry = row;
       if (row < match_ends_.size() / 2) continue;
 
-      const uint64_t different_bits = _mm512_cmpneq_epi8_mask(bytes, load_vector(source));
       const int64_t window_offset = int64_t{field.offset} - kBackwardBytes;
-      const int64_t end =
-          std::min<int64_t>(_tzcnt_u64(different_bits & ~kBackwardMask), kWindowBytes);
-      const int64_t begin = std::max<int64_t>(64 - _lzcnt_u64(different_bits & kBackwardMask),
-                                              match_ends_[row] - window_offset);
+      auto [begin, end] = find_match_in_window(compare_window(window, source));
+      begin = std::max(begin, match_ends_[row] - window_offset);
       ++lookup_count_;
       hit_count_ += end >= kBackwardBytes + field.size ? 1 : 0;
       saving -= kLookupCost;
       if (end - begin < kMinMatchBytes) continue;
-      const uint64_t region = make_mask(end) & ~make_mask(begin);
+      const uint64_t region = _bzhi_u64(UINT64_MAX << begin, end);
       if (_mm_popcnt_u64(region & ~equal_bits) < kMinReplacedBytes) continue;
       saving += estimate_cost(equal_bits, region) - kSequenceCost - kOffsetCost;
       if (records_matches) match_ends_[row] = window_offset + end;
@@ -154,7 +148,7 @@ class FieldSimulator {
 
 }  // namespace
 
-RS_AVX512 RecordFields choose_fields(std::span<const std::byte> records, uint32_t record_size) {
+RS_AVX2 RecordFields choose_fields(std::span<const std::byte> records, uint32_t record_size) {
   RecordFields fields;
   choose_text_field(records, record_size, fields);
   const uint32_t end = fields.text_field.size > 0 ? fields.text_field.offset : record_size;

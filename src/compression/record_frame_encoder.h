@@ -1,4 +1,4 @@
-// Writes zstd frames of sorted fixed-width records, in about a third of libzstd's time.
+// Writes zstd frames of sorted fixed-width records, in about 40% of libzstd's time.
 // Measurements: journal/record-frames.md.
 #pragma once
 
@@ -14,10 +14,10 @@ namespace rangesort::compression {
 
 inline constexpr size_t kMaxFrameContentBytes = 256 * kKiB;
 
-// Requires has_avx512(). Not thread-safe.
+// Requires has_avx2(). Not thread-safe.
 class RecordFrameEncoder {
  public:
-  // Requires: `record_size` is positive and below 2^17.
+  // Requires: `record_size` is from 1 to RecordMatcher::kMaxRecordSize.
   RecordFrameEncoder(uint32_t record_size, RecordFields fields);
 
   // Returns the size of the frame in `output`, or 0 if these records need another encoder.

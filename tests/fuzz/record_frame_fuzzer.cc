@@ -44,7 +44,9 @@ RecordFields make_fields(FuzzedDataProvider& input, uint32_t record_size) {
   uint32_t offset = 0;
   while (offset < record_size && fields.fixed_fields.size() < RecordFields::kMaxFixedCount &&
          input.ConsumeBool()) {
-    offset = fields.fixed_fields.emplace_back(make_field(offset, 32)).offset + 1;
+    offset =
+        fields.fixed_fields.emplace_back(make_field(offset, compression::kMaxValueBytes)).offset +
+        1;
   }
   if (offset < record_size && input.ConsumeBool()) {
     fields.text_field = make_field(offset, RecordFields::kMaxTextBytes);
@@ -56,7 +58,7 @@ RecordFields make_fields(FuzzedDataProvider& input, uint32_t record_size) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  if (!has_avx512()) return 0;
+  if (!has_avx2()) return 0;
   FuzzedDataProvider input(data, size);
   const auto record_size = input.ConsumeIntegralInRange<uint32_t>(16, 1024);
   Bytes content = make_content(input, record_size);

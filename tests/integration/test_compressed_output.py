@@ -43,8 +43,8 @@ def test_concatenated_ranges_decompress_to_the_raw_output(cluster, storage):
     assert decompress(compressed) == raw and len(compressed) < len(raw) / 5
 
 
-@pytest.mark.skipif("avx512_vbmi2" not in Path("/proc/cpuinfo").read_text(),
-                    reason="only libzstd writes frames without AVX-512")
+@pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(),
+                    reason="only libzstd writes frames without AVX2")
 @pytest.mark.parametrize("frame_number", [1, 5])
 def test_wrong_frame_of_the_record_encoder_is_never_stored(cluster, storage, frame_number):
     job = create_job(storage, make_compressible_records(60_000), "--ranges", 1, *ZSTD_OPTIONS)
