@@ -25,3 +25,5 @@ The fix reports the livelock, and does not end it.
 ## Tests
 
 `ChurnTest` in `src/scheduler/churn_test.cc` has the livelock and its end, and two jobs that are not blocked.
+
+In one run with real processes, one of two workers lost its disk every 6 s. The job stayed at 6 ranges, had the reason from the seventh loss on, and ended correctly once the losses stopped.
