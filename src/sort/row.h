@@ -3,6 +3,8 @@
 // first. The record is opaque: it is what the output gets, and what checksums cover.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -17,6 +19,9 @@ namespace rangesort::sort {
 inline constexpr size_t kRowHeaderBytes = 8;
 // Holds a record of 16 MiB and a key in which every byte of it is escaped.
 inline constexpr size_t kMaxRowBytes = 64 * kMiB;
+
+// What a pass over rows prefetches for each.
+inline constexpr size_t kTypicalRowBytes = 192;
 
 // What a row is made from. A key that is the start of `record`, by address, is stored only once.
 struct RowContent {
@@ -79,7 +84,18 @@ class Row {
 bool has_whole_rows(std::span<const std::byte> bytes);
 
 // Returns the size of the prefix that two keys share. They are equal before `offset`.
-size_t find_key_difference(std::string_view left, std::string_view right, size_t offset);
+inline size_t find_key_difference(std::string_view left, std::string_view right, size_t offset) {
+  const size_t end_offset = std::min(left.size(), right.size());
+  for (; offset + sizeof(uint64_t) <= end_offset; offset += sizeof(uint64_t)) {
+    uint64_t left_word = 0;
+    uint64_t right_word = 0;
+    std::memcpy(&left_word, &left[offset], sizeof left_word);
+    std::memcpy(&right_word, &right[offset], sizeof right_word);
+    if (left_word != right_word) return offset + std::countr_zero(left_word ^ right_word) / 8;
+  }
+  while (offset < end_offset && left[offset] == right[offset]) ++offset;
+  return std::min(offset, end_offset);
+}
 
 // A sequence of rows. Not thread-safe.
 class RowSource {

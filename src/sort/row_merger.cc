@@ -1,6 +1,7 @@
 #include "sort/row_merger.h"
 
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -15,6 +16,7 @@ constexpr size_t kColumnBytes = 6;
 // last column stands for the whole rest of a key. It has no value, and its codes always tie.
 constexpr size_t kLastColumnIndex = 253;
 constexpr size_t kPrefetchBytes = 256;
+constexpr size_t kCacheLineBytes = 64;
 
 // See LoserTree. A column's value is its bytes, padded with zeros, and then their number.
 struct RowKeyCoder {
@@ -45,10 +47,13 @@ struct RowKeyCoder {
 
   static uint64_t make_code(std::string_view key, size_t column_index) {
     if (column_index >= kLastColumnIndex) return uint64_t{1} << 56;
-    uint64_t bytes = 0;
-    const size_t size =
-        key.copy(reinterpret_cast<char*>(&bytes), kColumnBytes, column_index * kColumnBytes);
-    return (kLastColumnIndex + 1 - column_index) << 56 | __builtin_bswap64(bytes) >> 8 | size;
+    const size_t offset = column_index * kColumnBytes;
+    const size_t size = std::min(key.size() - offset, kColumnBytes);
+    // The word that ends with the column lies within the row, whose header precedes the key.
+    uint64_t word = 0;
+    std::memcpy(&word, key.data() + offset + size - sizeof word, sizeof word);
+    const uint64_t bytes = size == 0 ? 0 : __builtin_bswap64(word) << (64 - 8 * size);
+    return (kLastColumnIndex + 1 - column_index) << 56 | bytes >> 8 | size;
   }
 };
 
@@ -70,7 +75,9 @@ class RowMerger final : public RowSource {
       const std::byte* const row = input.record;
       rows[count++] = Row(row);
       input.record += Row(row).get_size_bytes();
-      __builtin_prefetch(input.record + kPrefetchBytes);
+      for (size_t offset = 0; offset < kTypicalRowBytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(input.record + kPrefetchBytes + offset);
+      }
       if (input.record == input.end && refill_) {
         exhausted_indexes_.push_back(winner_.input_index);
         break;

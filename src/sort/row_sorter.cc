@@ -48,23 +48,28 @@ class HandleSorter final : public RowSource {
                  row_count) {
     RS_CHECK(rows.size() <= UINT32_MAX);
     size_t next_offset = 0;
+    std::string_view prefix = rows.empty() ? "" : get_row(0).get_key();
     for (uint32_t& offset : offsets_) {
+      prefetch_ahead(rows, next_offset, kTypicalRowBytes);
       offset = next_offset;
       next_offset += get_row(offset).get_size_bytes();
+      prefix = prefix.substr(0, find_key_difference(prefix, get_row(offset).get_key(), 0));
     }
     RS_CHECK(next_offset == rows.size());
-    add_group({0, static_cast<uint32_t>(row_count), 0});
+    // Otherwise its shared prefix would be measured in another pass over all rows.
+    const Group all = {0, static_cast<uint32_t>(row_count), static_cast<uint32_t>(prefix.size())};
+    row_count > kMaxComparisonSortCount ? sort_by_handles(all, prefix.size()) : add_group(all);
     while (!groups_.empty()) {
       const Group group = groups_.back();
       groups_.pop_back();
-      sort_by_handles(group);
+      sort_by_handles(group, measure_shared_prefix(group));
     }
   }
 
   Result<size_t> read_rows(std::span<Row> rows) override {
     const size_t count = std::min(rows.size(), offsets_.size() - position_);
     for (Row& row : rows.first(count)) {
-      prefetch_record(rows_ + offsets_[position_], kPrefetchBytes);
+      prefetch_record(rows_ + offsets_[position_], kTypicalRowBytes);
       row = get_row(offsets_[position_++]);
     }
     return count;
@@ -105,15 +110,20 @@ class HandleSorter final : public RowSource {
       prefetch_record(rows_ + offsets[std::min(index + kPrefetchDistance, offsets.size() - 1)],
                       kPrefetchBytes);
       const std::string_view rest = get_row(offsets[index]).get_key().substr(key_offset);
-      handles[index] = {
-          {}, static_cast<uint8_t>(std::min(rest.size(), kHandleKeyBytes + 1)), offsets[index]};
-      rest.copy(handles[index].key_part.data(), kHandleKeyBytes);
+      Handle& handle = handles[index];
+      if (rest.size() >= kHandleKeyBytes) {
+        std::memcpy(handle.key_part.data(), rest.data(), kHandleKeyBytes);
+      } else {
+        handle.key_part = {};
+        rest.copy(handle.key_part.data(), kHandleKeyBytes);
+      }
+      handle.key_part_size = std::min(rest.size(), kHandleKeyBytes + 1);
+      handle.row_offset = offsets[index];
     }
   }
 
-  void sort_by_handles(const Group& group) {
+  void sort_by_handles(const Group& group, size_t key_offset) {
     const std::span<uint32_t> offsets = get_offsets(group);
-    const size_t key_offset = measure_shared_prefix(group);
     write_handles(offsets, key_offset);
     const std::unique_ptr<RecordSorter> sorter = make_record_sorter(
         handle_layout_, handle_memory_.first(offsets.size() * sizeof(Handle)), entry_memory_);
@@ -126,11 +136,12 @@ class HandleSorter final : public RowSource {
     std::array<Handle, kRowsPerRead> sorted;
     const std::span<std::byte> output = std::as_writable_bytes(std::span(sorted));
     while (const size_t count = sorter->read_records(output).value()) {
-      for (const Handle& handle : std::span(sorted).first(count)) {
-        if (!handle.ties_with(previous)) finish_tied_group();
-        offsets_[tied.end++] = handle.row_offset;
-        previous = handle;
+      for (size_t index = 0; index < count; ++index) {
+        if (!sorted[index].ties_with(index == 0 ? previous : sorted[index - 1]))
+          finish_tied_group();
+        offsets_[tied.end++] = sorted[index].row_offset;
       }
+      previous = sorted[count - 1];
     }
     finish_tied_group();
   }

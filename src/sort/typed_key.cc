@@ -11,6 +11,7 @@
 #include <chrono>
 #include <cmath>
 #include <cstdint>
+#include <cstring>
 
 namespace rangesort::sort {
 namespace {
@@ -34,120 +35,166 @@ constexpr std::array<std::string_view, 6> kExpectedForms = {
     "a timestamp, such as 2027-03-01T08:30:00.25+01:00, to at most nanoseconds",
     "a date, such as 2027-03-01"};
 
+// The most that a field changes beyond two bytes for each byte of its text.
+constexpr size_t kMaxFieldOverheadBytes = 24;
+
+bool is_digit(char character) { return static_cast<unsigned>(character - '0') < 10; }
+
 // Takes tokens from the start of a text.
 class TextScanner {
  public:
-  explicit TextScanner(std::string_view text) : text_(text) {
-    while (!text_.empty() && absl::ascii_isspace(text_.front())) text_.remove_prefix(1);
-    while (!text_.empty() && absl::ascii_isspace(text_.back())) text_.remove_suffix(1);
+  explicit TextScanner(std::string_view text) : next_(text.begin()), end_(text.end()) {
+    while (next_ != end_ && absl::ascii_isspace(*next_)) ++next_;
+    while (next_ != end_ && absl::ascii_isspace(end_[-1])) --end_;
   }
 
-  bool is_at_end() const { return text_.empty(); }
+  bool is_at_end() const { return next_ == end_; }
 
-  // Returns whether the next character was one of `characters`.
-  bool take_character(std::string_view characters) {
-    if (text_.empty() || characters.find(text_.front()) == std::string_view::npos) return false;
-    text_.remove_prefix(1);
+  // Returns whether the next character was one of `kCharacters`.
+  template <char... kCharacters>
+  bool take_character() {
+    if (next_ == end_ || ((*next_ != kCharacters) && ...)) return false;
+    ++next_;
     return true;
   }
 
   // Returns whether an optional sign was a minus.
-  bool take_sign() { return !take_character("+") && take_character("-"); }
+  bool take_sign() { return !take_character<'+'>() && take_character<'-'>(); }
 
-  std::string_view take_digits(size_t max_count = SIZE_MAX) {
-    const std::string_view start = text_.substr(0, max_count);
-    const size_t count = std::ranges::find_if_not(start, absl::ascii_isdigit) - start.begin();
-    text_.remove_prefix(count);
-    return start.substr(0, count);
+  std::string_view take_digits() {
+    const char* const start = next_;
+    while (next_ != end_ && is_digit(*next_)) ++next_;
+    return {start, next_};
   }
 
-  // Returns whether there were `digit_count` digits with a value of at most `max_value`.
-  bool take_number(size_t digit_count, uint32_t max_value, uint32_t& value) {
-    const std::string_view digits = take_digits(digit_count);
-    return digits.size() == digit_count &&
-           std::from_chars(digits.begin(), digits.end(), value).ec == std::errc() &&
-           value <= max_value;
+  // Returns whether there were two digits with a value of at most `max_value`.
+  bool take_digit_pair(uint32_t max_value, uint32_t& value) {
+    if (end_ - next_ < 2 || !is_digit(next_[0]) || !is_digit(next_[1])) return false;
+    value = 10 * (next_[0] - '0') + (next_[1] - '0');
+    next_ += 2;
+    return value <= max_value;
   }
 
  private:
-  std::string_view text_;
+  const char* next_;
+  const char* end_;
 };
 
-void append_big_endian(uint64_t value, int size_bytes, std::string& key) {
-  for (int shift = 8 * (size_bytes - 1); shift >= 0; shift -= 8) {
-    key += static_cast<char>(value >> shift);
+// Each function that writes returns the end of its bytes, or null if the text is no such value.
+
+// It may change 8 bytes.
+char* write_big_endian(uint64_t value, int size_bytes, char* output) {
+  const uint64_t bytes = __builtin_bswap64(value << (64 - 8 * size_bytes));
+  std::memcpy(output, &bytes, sizeof bytes);
+  return output + size_bytes;
+}
+
+// It may change 7 more bytes.
+void complement_bytes(char* begin, const char* end) {
+  for (uint64_t word = 0; begin < end; begin += sizeof word) {
+    std::memcpy(&word, begin, sizeof word);
+    word = ~word;
+    std::memcpy(begin, &word, sizeof word);
   }
 }
 
-void complement_suffix(std::string& key, size_t offset) {
-  for (; offset < key.size(); ++offset) key[offset] = static_cast<char>(~key[offset]);
+// Copies `text`, and returns whether all its bytes are above 1. Requires: it has a word.
+template <typename Word>
+bool copy_unescaped_text(std::string_view text, char* output) {
+  constexpr Word kLowBits = static_cast<Word>(0x0101010101010101);
+  Word small_bytes = 0;
+  const auto copy_word = [&](size_t offset) {
+    Word word = 0;
+    std::memcpy(&word, &text[offset], sizeof word);
+    std::memcpy(output + offset, &word, sizeof word);
+    small_bytes |= (word - 2 * kLowBits) & ~word;
+  };
+  for (size_t offset = 0; offset + sizeof(Word) < text.size(); offset += sizeof(Word)) {
+    copy_word(offset);
+  }
+  copy_word(text.size() - sizeof(Word));
+  return (small_bytes & 0x80 * kLowBits) == 0;
 }
 
 // The bytes 0 and 1 become 1 1 and 1 2, so that a final 0 is below any continuation.
-void append_text(std::string_view text, std::string& key) {
-  while (true) {
-    const size_t size =
-        std::ranges::find_if(text, [](uint8_t byte) { return byte <= 1; }) - text.begin();
-    key += text.substr(0, size);
-    if (size == text.size()) break;
-    key += {'\1', static_cast<char>(text[size] + 1)};
-    text.remove_prefix(size + 1);
+char* write_text(std::string_view text, char* output) {
+  if (text.size() >= sizeof(uint64_t)
+          ? copy_unescaped_text<uint64_t>(text, output)
+          : text.size() >= sizeof(uint32_t) && copy_unescaped_text<uint32_t>(text, output)) {
+    output += text.size();
+  } else {
+    for (const char byte : text) {
+      const bool needs_escape = static_cast<uint8_t>(byte) <= 1;
+      if (needs_escape) *output++ = 1;
+      *output++ = static_cast<char>(byte + (needs_escape ? 1 : 0));
+    }
   }
-  key += '\0';
+  *output = 0;
+  return output + 1;
 }
 
 // A number other than 0 is 0.DIGITS times 10^EXPONENT, without zeros at either end of DIGITS. It
 // becomes a byte for its sign, two for EXPONENT, one for each two digits, and a 0. All after the
 // sign is complemented if it is negative.
-bool try_append_decimal(std::string_view text, bool is_integer, std::string& key) {
+char* write_decimal(std::string_view text, bool is_integer, char* output) {
   TextScanner scanner(text);
   const bool is_negative = scanner.take_sign();
-  std::string digits(scanner.take_digits());
-  int64_t exponent = std::ssize(digits);
-  if (!is_integer && scanner.take_character(".")) digits += scanner.take_digits();
-  if (!is_integer && scanner.take_character("eE")) {
+  std::string_view whole = scanner.take_digits();
+  std::string_view fraction;
+  if (!is_integer && scanner.take_character<'.'>()) fraction = scanner.take_digits();
+  int64_t exponent = 0;
+  if (!is_integer && scanner.take_character<'e', 'E'>()) {
     const int64_t sign = scanner.take_sign() ? -1 : 1;
     const std::string_view power_digits = scanner.take_digits();
     uint32_t power = 0;
     if (std::from_chars(power_digits.begin(), power_digits.end(), power).ec != std::errc()) {
-      return false;
+      return nullptr;
     }
-    exponent += sign * power;
+    exponent = sign * power;
   }
-  if (digits.empty() || !scanner.is_at_end()) return false;
+  if ((whole.empty() && fraction.empty()) || !scanner.is_at_end()) return nullptr;
 
-  digits.resize(digits.find_last_not_of('0') + 1);
-  if (digits.empty()) {
-    key += '\1';
-    return true;
+  while (whole.starts_with('0')) whole.remove_prefix(1);
+  exponent += std::ssize(whole);
+  for (; whole.empty() && fraction.starts_with('0'); --exponent) fraction.remove_prefix(1);
+  while (fraction.ends_with('0')) fraction.remove_suffix(1);
+  while (fraction.empty() && whole.ends_with('0')) whole.remove_suffix(1);
+  const size_t digit_count = whole.size() + fraction.size();
+  if (digit_count == 0) {
+    *output = 1;
+    return output + 1;
   }
-  const size_t first_index = digits.find_first_not_of('0');
-  exponent -= static_cast<int64_t>(first_index);
-  if (std::abs(exponent) > INT16_MAX) return false;
-  key += is_negative ? '\0' : '\2';
-  const size_t magnitude_offset = key.size();
-  append_big_endian(exponent - INT16_MIN, 2, key);
-  digits += '0';
-  for (size_t index = first_index; index + 1 < digits.size(); index += 2) {
-    key += static_cast<char>(10 * (digits[index] - '0') + (digits[index + 1] - '0') + 1);
+  if (std::abs(exponent) > INT16_MAX) return nullptr;
+  *output++ = is_negative ? 0 : 2;
+  char* const magnitude = output;
+  output = write_big_endian(exponent - INT16_MIN, 2, output);
+  const auto get_digit = [&](size_t index) {
+    if (index < whole.size()) return whole[index] - '0';
+    return index < digit_count ? fraction[index - whole.size()] - '0' : 0;
+  };
+  for (size_t index = 0; index < digit_count; index += 2) {
+    *output++ = static_cast<char>(10 * get_digit(index) + get_digit(index + 1) + 1);
   }
-  key += '\0';
-  if (is_negative) complement_suffix(key, magnitude_offset);
-  return true;
+  *output++ = 0;
+  if (is_negative) complement_bytes(magnitude, output);
+  return output;
 }
 
-void append_float(double value, std::string& key) {
+char* write_float(double value, char* output) {
   constexpr uint64_t kSignBit = uint64_t{1} << 63;
   const auto bits = std::bit_cast<uint64_t>(value);
   const uint64_t ordered_bits = value < 0 ? ~bits : bits | kSignBit;
-  append_big_endian(std::isnan(value) ? UINT64_MAX : ordered_bits, sizeof bits, key);
+  return write_big_endian(std::isnan(value) ? UINT64_MAX : ordered_bits, sizeof bits, output);
 }
 
-bool try_append_float(std::string_view text, std::string& key) {
+// Both libraries round to the nearest double. The first takes a third of the time, and the second
+// also accepts white space, a plus sign and values out of range.
+char* write_float(std::string_view text, char* output) {
   double value = 0;
-  if (!absl::SimpleAtod({text.data(), text.size()}, &value)) return false;
-  append_float(value, key);
-  return true;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  const bool is_valid = (error == std::errc() && end == text.end()) ||
+                        absl::SimpleAtod({text.data(), text.size()}, &value);
+  return is_valid ? write_float(value, output) : nullptr;
 }
 
 struct TimeOfDay {
@@ -159,35 +206,33 @@ std::optional<TimeOfDay> parse_time_of_day(TextScanner& scanner) {
   uint32_t hour = 0;
   uint32_t minute = 0;
   uint32_t second = 0;
-  if (!scanner.take_number(2, 23, hour) || !scanner.take_character(":") ||
-      !scanner.take_number(2, 59, minute)) {
+  if (!scanner.take_digit_pair(23, hour) || !scanner.take_character<':'>() ||
+      !scanner.take_digit_pair(59, minute)) {
     return std::nullopt;
   }
   TimeOfDay time;
-  if (scanner.take_character(":")) {
-    if (!scanner.take_number(2, 60, second)) return std::nullopt;
-    if (scanner.take_character(".")) {
+  if (scanner.take_character<':'>()) {
+    if (!scanner.take_digit_pair(60, second)) return std::nullopt;
+    if (scanner.take_character<'.'>()) {
       const std::string_view digits = scanner.take_digits();
-      if (digits.empty() || digits.find_last_not_of('0') + 1 > kFractionDigitCount) {
+      if (digits.empty() || digits.find_first_not_of('0', kFractionDigitCount) != digits.npos) {
         return std::nullopt;
       }
-      for (size_t index = 0; index < kFractionDigitCount; ++index) {
-        time.nanoseconds =
-            10 * time.nanoseconds + (index < digits.size() ? digits[index] - '0' : 0);
-      }
+      uint32_t weight = kNanosecondsPerSecond;
+      for (const char digit : digits) time.nanoseconds += (weight /= 10) * (digit - '0');
     }
   }
   if (second == 60) time.nanoseconds += kNanosecondsPerSecond;
   time.seconds = std::chrono::seconds(3600 * hour + 60 * minute + std::min(second, 59U));
-  if (scanner.is_at_end() || scanner.take_character("Zz")) return time;
+  if (scanner.is_at_end() || scanner.take_character<'Z', 'z'>()) return time;
 
-  const bool is_west = scanner.take_character("-");
-  if (!(is_west || scanner.take_character("+")) || !scanner.take_number(2, 23, hour)) {
+  const bool is_west = scanner.take_character<'-'>();
+  if (!(is_west || scanner.take_character<'+'>()) || !scanner.take_digit_pair(23, hour)) {
     return std::nullopt;
   }
   minute = 0;
-  if ((scanner.take_character(":") || !scanner.is_at_end()) &&
-      !scanner.take_number(2, 59, minute)) {
+  if ((scanner.take_character<':'>() || !scanner.is_at_end()) &&
+      !scanner.take_digit_pair(59, minute)) {
     return std::nullopt;
   }
   const std::chrono::minutes offset(60 * hour + minute);
@@ -195,72 +240,91 @@ std::optional<TimeOfDay> parse_time_of_day(TextScanner& scanner) {
   return time;
 }
 
-bool try_append_instant(std::string_view text, std::string& key) {
+char* write_instant(std::string_view text, char* output) {
   TextScanner scanner(text);
+  uint32_t century = 0;
   uint32_t year = 0;
   uint32_t month = 0;
   uint32_t day = 0;
-  if (!scanner.take_number(4, 9999, year) || !scanner.take_character("-") ||
-      !scanner.take_number(2, 12, month) || !scanner.take_character("-") ||
-      !scanner.take_number(2, 31, day)) {
-    return false;
+  if (!scanner.take_digit_pair(99, century) || !scanner.take_digit_pair(99, year) ||
+      !scanner.take_character<'-'>() || !scanner.take_digit_pair(12, month) ||
+      !scanner.take_character<'-'>() || !scanner.take_digit_pair(31, day)) {
+    return nullptr;
   }
-  const std::chrono::year_month_day date(std::chrono::year(static_cast<int>(year)),
+  const std::chrono::year_month_day date(std::chrono::year(static_cast<int>(100 * century + year)),
                                          std::chrono::month{month}, std::chrono::day{day});
   const std::optional<TimeOfDay> time =
-      scanner.take_character("Tt ") ? parse_time_of_day(scanner) : TimeOfDay();
-  if (!date.ok() || !time || !scanner.is_at_end()) return false;
+      scanner.take_character<'T', 't', ' '>() ? parse_time_of_day(scanner) : TimeOfDay();
+  if (!date.ok() || !time || !scanner.is_at_end()) return nullptr;
   const std::chrono::seconds seconds =
       std::chrono::sys_days(date).time_since_epoch() + time->seconds;
-  append_big_endian(seconds.count() + (int64_t{1} << 39), kSecondBytes, key);
-  append_big_endian(time->nanoseconds, kNanosecondBytes, key);
-  return true;
+  output = write_big_endian(seconds.count() + (int64_t{1} << 39), kSecondBytes, output);
+  return write_big_endian(time->nanoseconds, kNanosecondBytes, output);
 }
 
-bool try_append_value(ValueType type, std::string_view text, std::string& key) {
+char* write_value(ValueType type, std::string_view text, char* output) {
   switch (type) {
     case ValueType::kText:
-      append_text(text, key);
-      return true;
+      return write_text(text, output);
     case ValueType::kInt:
     case ValueType::kDecimal:
-      return try_append_decimal(text, type == ValueType::kInt, key);
+      return write_decimal(text, type == ValueType::kInt, output);
     case ValueType::kFloat:
-      return try_append_float(text, key);
+      return write_float(text, output);
     case ValueType::kTimestamp:
     case ValueType::kDate:
       break;
   }
-  return try_append_instant(text, key);
+  return write_instant(text, output);
 }
 
 }  // namespace
 
+void KeyBuilder::grow_buffer(size_t size_bytes) {
+  // Pages that are never written do not become resident.
+  capacity_ = 2 * (size_ + size_bytes);
+  auto buffer = std::make_unique_for_overwrite<char[]>(capacity_);
+  std::copy_n(buffer_.get(), size_, buffer.get());
+  buffer_ = std::move(buffer);
+}
+
+void KeyBuilder::add_null(const TypedKeyField& field) {
+  *reserve_bytes(1) = field.nulls_first ? kFirstNullMarker : kLastNullMarker;
+  ++size_;
+}
+
+bool KeyBuilder::try_add_value(const TypedKeyField& field, std::string_view text) {
+  char* const start = reserve_bytes(2 * text.size() + kMaxFieldOverheadBytes);
+  *start = kValueMarker;
+  char* const end = write_value(field.type, text, start + 1);
+  if (end == nullptr) return false;
+  if (field.descending) complement_bytes(start + 1, end);
+  size_ += end - start;
+  return true;
+}
+
+Status make_value_error(const TypedKeyField& field, std::string_view text) {
+  return make_error(StatusCode::kInvalidArgument, "value=\"{}{}\" is not {}",
+                    absl::Utf8SafeCHexEscape(std::string(text.substr(0, kMaxQuotedBytes))),
+                    text.size() > kMaxQuotedBytes ? "..." : "",
+                    kExpectedForms[static_cast<size_t>(field.type)]);
+}
+
 Status append_key_field(const TypedKeyField& field, std::optional<std::string_view> text,
                         std::string& key) {
-  if (!text) {
-    key += field.nulls_first ? kFirstNullMarker : kLastNullMarker;
-    return {};
-  }
-  const size_t field_offset = key.size();
-  key += kValueMarker;
-  if (!try_append_value(field.type, *text, key)) {
-    key.resize(field_offset);
-    return make_error(StatusCode::kInvalidArgument, "value=\"{}{}\" is not {}",
-                      absl::Utf8SafeCHexEscape(std::string(text->substr(0, kMaxQuotedBytes))),
-                      text->size() > kMaxQuotedBytes ? "..." : "",
-                      kExpectedForms[static_cast<size_t>(field.type)]);
-  }
-  if (field.descending) complement_suffix(key, field_offset + 1);
+  KeyBuilder builder;
+  if (!text) builder.add_null(field);
+  if (text && !builder.try_add_value(field, *text)) return make_value_error(field, *text);
+  key += builder.get_key();
   return {};
 }
 
 void append_float_field(const TypedKeyField& field, double value, std::string& key) {
   RS_CHECK(field.type == ValueType::kFloat);
-  key += kValueMarker;
-  const size_t value_offset = key.size();
-  append_float(value, key);
-  if (field.descending) complement_suffix(key, value_offset);
+  std::array<char, 1 + sizeof value> bytes = {kValueMarker};
+  const char* const end = write_float(value, &bytes[1]);
+  if (field.descending) complement_bytes(&bytes[1], end);
+  key.append(bytes.data(), bytes.size());
 }
 
 std::optional<size_t> measure_key_field(const TypedKeyField& field, std::string_view key) {

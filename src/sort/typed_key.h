@@ -5,6 +5,8 @@
 // sorts bytewise in the order of the fields. Equal values have equal bytes.
 #pragma once
 
+#include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,8 +34,39 @@ struct TypedKeyField {
   bool nulls_first = false;  // Nulls are otherwise last, in both directions.
 };
 
-// Appends the field to `key`; a null if `text` is absent. Returns kInvalidArgument, which quotes
-// the start of `text`, and leaves `key` unchanged, if that is no value of the field's type.
+// Builds one key after another in the same buffer.
+class KeyBuilder {
+ public:
+  void clear() { size_ = 0; }
+  // Valid until the next change.
+  std::string_view get_key() const { return {buffer_.get(), size_}; }
+
+  void add_null(const TypedKeyField& field);
+  // Returns false, and leaves the key unchanged, if `text` is no value of the field's type.
+  bool try_add_value(const TypedKeyField& field, std::string_view text);
+  // Adds fields that another builder has encoded.
+  void add_fields(std::string_view fields) {
+    size_ += fields.copy(reserve_bytes(fields.size()), fields.size());
+  }
+
+ private:
+  char* reserve_bytes(size_t size_bytes) {
+    if (size_ + size_bytes > capacity_) [[unlikely]] {
+      grow_buffer(size_bytes);
+    }
+    return buffer_.get() + size_;
+  }
+  void grow_buffer(size_t size_bytes);
+
+  std::unique_ptr<char[]> buffer_;
+  size_t size_ = 0;
+  size_t capacity_ = 0;
+};
+
+// Returns kInvalidArgument, which quotes the start of `text`, for a failure of try_add_value.
+Status make_value_error(const TypedKeyField& field, std::string_view text);
+
+// Appends one field to `key`, a null if `text` is absent, or returns the error of make_value_error.
 Status append_key_field(const TypedKeyField& field, std::optional<std::string_view> text,
                         std::string& key);
 

@@ -28,25 +28,25 @@ class CsvParser final : public RecordParser {
 
  private:
   ParsedRecord parse_fields(std::string_view record) {
-    if (scanner_.has_defect()) return {.defect = scanner_.find_defect(record)};
+    if (scanner_.has_defect()) return make_defective_record(scanner_.find_defect(record).value());
     if (scanner_.get_field_count() != layout_.column_count) {
       if (scanner_.is_blank_line(record)) return {.is_skipped = true};
-      return {.defect = describe_field_count(record)};
+      return make_defective_record(describe_field_count(record));
     }
     key_.clear();
     for (size_t index = 0; index < format_.key.size(); ++index) {
       const KeyField& field = format_.key[index];
       const size_t column = layout_.key_columns[index];
       const std::string_view text = scanner_.decode_field(record, column, field_buffer_);
-      const bool is_null = text.empty() || text == format_.null_text;
-      const Status status =
-          sort::append_key_field(field.order, is_null ? std::nullopt : std::optional(text), key_);
-      if (!status.ok()) {
-        return {.defect = scanner_.make_defect(record, column,
-                                               describe_value_error(format_, field, status))};
+      if (text.empty() || text == format_.null_text) {
+        key_.add_null(field.order);
+      } else if (!key_.try_add_value(field.order, text)) {
+        return make_defective_record(scanner_.make_defect(
+            record, column,
+            describe_value_error(format_, field, sort::make_value_error(field.order, text))));
       }
     }
-    return {.key = key_, .present_field_mask = UINT64_MAX >> (64 - format_.key.size())};
+    return {.key = key_.get_key(), .present_field_mask = UINT64_MAX >> (64 - format_.key.size())};
   }
 
   RecordDefect describe_field_count(std::string_view record) const {
@@ -61,7 +61,7 @@ class CsvParser final : public RecordParser {
   const FileLayout& layout_;
   CsvScanner scanner_;
   std::string field_buffer_;
-  std::string key_;
+  sort::KeyBuilder key_;
 };
 
 }  // namespace

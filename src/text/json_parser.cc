@@ -58,12 +58,12 @@ class KeyExtractor {
     key_.clear();
     for (size_t index = 0; index < matches_.size(); ++index) {
       if ((present_mask_ >> index & 1) != 0) {
-        key_ += matches_[index].encoded_value;
+        key_.add_fields(matches_[index].encoded_value.get_key());
       } else {
-        RS_CHECK(sort::append_key_field(format_.key[index].order, std::nullopt, key_).ok());
+        key_.add_null(format_.key[index].order);
       }
     }
-    return {.key = key_, .present_field_mask = present_mask_};
+    return {.key = key_.get_key(), .present_field_mask = present_mask_};
   }
 
   bool on_document_begin(ErrorCode&) { return true; }
@@ -96,7 +96,7 @@ class KeyExtractor {
   struct Match {
     std::vector<size_t> array_indexes;  // For each element of the path.
     size_t element_count = 0;           // How many of those this record has matched.
-    std::string encoded_value;
+    sort::KeyBuilder encoded_value;
   };
 
   static bool set_error(ErrorCode& code) {
@@ -189,10 +189,14 @@ class KeyExtractor {
       const size_t index = std::countr_zero(mask);
       if (!is_path_complete(index)) continue;
       const KeyField& field = format_.key[index];
-      matches_[index].encoded_value.clear();
-      const Status status =
-          sort::append_key_field(field.order, text, matches_[index].encoded_value);
-      if (!status.ok()) return reject_record(describe_value_error(format_, field, status));
+      sort::KeyBuilder& value = matches_[index].encoded_value;
+      value.clear();
+      if (!text) {
+        value.add_null(field.order);
+      } else if (!value.try_add_value(field.order, *text)) {
+        return reject_record(
+            describe_value_error(format_, field, sort::make_value_error(field.order, *text)));
+      }
       present_mask_ |= uint64_t{1} << index;
     }
     partial_text_.clear();
@@ -206,7 +210,7 @@ class KeyExtractor {
   uint64_t selected_mask_ = 0;  // For the value of the last member name, or the record.
   uint64_t present_mask_ = 0;
   std::string partial_text_;  // The library delivers a string with escapes in parts.
-  std::string key_;
+  sort::KeyBuilder key_;
   std::string error_message_;
 };
 
@@ -249,7 +253,7 @@ class JsonParser final : public RecordParser {
       defect.message =
           fmt::format("{}; record={}", extractor.get_error_message(), quote_value(line));
     }
-    return {.defect = std::move(defect)};
+    return make_defective_record(std::move(defect));
   }
 
  private:

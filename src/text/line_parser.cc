@@ -38,26 +38,28 @@ class LineFieldParser final : public RecordParser {
               ? record.substr(0, record.size() - 1)
               : find_field(remove_terminator(record), format_.delimiter, field.position);
       present_field_mask |= uint64_t{text.has_value()} << index;
-      const Status status =
-          sort::append_key_field(field.order, get_value(field, text.value_or("")), key_);
-      if (!status.ok()) {
-        return {.defect = RecordDefect{.column = std::max(field.position, 1U),
-                                       .message = describe_value_error(format_, field, status)}};
+      const std::string_view value = text.value_or("");
+      if (is_null(field, value)) {
+        key_.add_null(field.order);
+      } else if (!key_.try_add_value(field.order, value)) {
+        return make_defective_record(
+            {.column = std::max(field.position, 1U),
+             .message =
+                 describe_value_error(format_, field, sort::make_value_error(field.order, value))});
       }
     }
-    return {.key = key_, .present_field_mask = present_field_mask};
+    return {.key = key_.get_key(), .present_field_mask = present_field_mask};
   }
 
  private:
-  std::optional<std::string_view> get_value(const KeyField& field, std::string_view text) const {
+  bool is_null(const KeyField& field, std::string_view text) const {
     const std::string_view content = text.substr(0, text.find_last_not_of('\r') + 1);
-    const bool is_null =
-        content.empty() ? field.order.type != sort::ValueType::kText : content == format_.null_text;
-    return is_null ? std::nullopt : std::optional(text);
+    return content.empty() ? field.order.type != sort::ValueType::kText
+                           : content == format_.null_text;
   }
 
   const TextFormat& format_;
-  std::string key_;
+  sort::KeyBuilder key_;
 };
 
 }  // namespace

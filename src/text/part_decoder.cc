@@ -69,13 +69,13 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
   if (parsed.defect) {
     parsed.defect->line_index += summary_.line_count;
     if (summary_.bad_record_count == options_.max_bad_record_count) {
-      summary_.fatal_defect = std::move(parsed.defect);
+      summary_.fatal_defect = std::move(*parsed.defect);
       return {};
     }
     ++summary_.bad_record_count;
     RS_RETURN_IF_ERROR(
         sink_.add_bad_record(record.substr(0, file_bytes), summary_.end_offset, *parsed.defect));
-  } else if (const sort::RowContent row = {parsed.key, record};
+  } else if (const sort::RowContent row = {{parsed.key.data(), parsed.key.size()}, record};
              row.get_row_bytes() > format_.max_row_bytes) {
     summary_.fatal_defect = RecordDefect{
         .line_index = summary_.line_count,

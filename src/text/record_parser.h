@@ -16,11 +16,15 @@
 namespace rangesort::text {
 
 struct ParsedRecord {
-  std::string_view key;             // Valid until the parser's next call.
-  uint64_t present_field_mask = 0;  // Bit i: the record has the key's field i, even as a null.
-  bool is_skipped = false;          // A blank line that is no record.
-  std::optional<RecordDefect> defect;
+  std::string_view key;                  // Valid until the parser's next call.
+  uint64_t present_field_mask = 0;       // Bit i: the record has the key's field i, even as a null.
+  bool is_skipped = false;               // A blank line that is no record.
+  std::unique_ptr<RecordDefect> defect;  // A pointer keeps the usual result small.
 };
+
+inline ParsedRecord make_defective_record(RecordDefect defect) {
+  return {.defect = std::make_unique<RecordDefect>(std::move(defect))};
+}
 
 // Not thread-safe.
 class RecordParser {
@@ -44,7 +48,7 @@ std::unique_ptr<RecordParser> make_line_parser(const TextFormat& format);
 std::unique_ptr<RecordParser> make_csv_parser(const TextFormat& format, const FileLayout& layout);
 std::unique_ptr<RecordParser> make_json_parser(const TextFormat& format);
 
-// Returns the message of a RecordDefect for the error of sort::append_key_field.
+// Returns the message of a RecordDefect for an error such as that of sort::make_value_error.
 std::string describe_value_error(const TextFormat& format, const KeyField& field,
                                  const Status& error);
 

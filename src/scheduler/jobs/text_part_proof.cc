@@ -52,7 +52,8 @@ void TextPartProof::check_file(MapStage& maps, SplitIterator split, SplitIterato
                                std::map<uint64_t, uint64_t>& start_offsets) {
   bool is_proved = true;
   uint64_t line = 0;
-  std::optional<uint64_t> previous_end;
+  constexpr uint64_t kUnknownOffset = UINT64_MAX;
+  uint64_t previous_end = kUnknownOffset;
   for (; split != end; ++split) {
     const auto failure = failures.find(split->id());
     const bool is_mapped = maps.is_mapped(split->id());
@@ -63,18 +64,19 @@ void TextPartProof::check_file(MapStage& maps, SplitIterator split, SplitIterato
     } else if (failure != failures.end() && failure->second->has_text_part()) {
       part = failure->second->text_part();
     }
-    const bool has_other_start = part && previous_end && part->start_offset() != *previous_end;
+    const bool has_other_start =
+        part && previous_end != kUnknownOffset && part->start_offset() != previous_end;
     // An unproved predecessor has usually found the right records before its end. Trusting it only
     // once for each part keeps the work linear.
     if (has_other_start && (is_proved || !split->has_record_start_offset())) {
-      start_offsets[split->id()] = *previous_end;
+      start_offsets[split->id()] = previous_end;
     }
     is_proved = is_proved && !has_other_start;
     if (is_proved && !is_mapped && failure != failures.end()) {
       return report_defect(maps, split->first_file_index(), *failure->second, line);
     }
     is_proved = is_proved && is_mapped;
-    previous_end.reset();
+    previous_end = kUnknownOffset;
     if (!is_mapped) continue;
     previous_end = part->end_offset();
     line += part->first_line() + part->line_count();
