@@ -34,9 +34,11 @@ constexpr int kMaxS3ExtentCount = 1024;
 
 class SortedSample {
  public:
-  SortedSample(std::string_view keys, const sort::RecordLayout& layout)
+  SortedSample(std::string_view keys, const sort::RecordLayout& layout,
+               std::optional<sort::TypedKeyField> first_field)
       : key_size_(layout.get_key_size()),
         value_size_(layout.get_first_field_size()),
+        first_field_(first_field),
         keys_(keys.size(), '\0') {
     const sort::RecordLayout key_layout =
         sort::RecordLayout::parse(fmt::format("0:{}", key_size_), key_size_).value();
@@ -51,8 +53,14 @@ class SortedSample {
     return std::string_view(keys_).substr(rank * key_size_, key_size_);
   }
 
+  size_t get_value_size(size_t rank) const {
+    if (!first_field_) return value_size_;
+    return sort::measure_key_field(*first_field_, get_key(rank)).value_or(value_size_);
+  }
+
   bool is_value_start(size_t rank) const {
-    return rank == 0 || !get_key(rank - 1).starts_with(get_key(rank).substr(0, value_size_));
+    return rank == 0 ||
+           !get_key(rank - 1).starts_with(get_key(rank).substr(0, get_value_size(rank)));
   }
 
   std::vector<ValueRanks> list_repeated_values() const {
@@ -68,6 +76,7 @@ class SortedSample {
  private:
   size_t key_size_;
   size_t value_size_;
+  std::optional<sort::TypedKeyField> first_field_;
   std::string keys_;
 };
 
@@ -88,8 +97,8 @@ std::vector<uint64_t> choose_boundary_ranks(const SortedSample& sample, size_t r
 }  // namespace
 
 KeySample::KeySample(const proto::JobRecord& job, const sort::RecordFormat& format,
-                     uint32_t min_task_count)
-    : job_(job), layout_(get_sampled_layout(format)), inputs_(job) {
+                     uint32_t min_task_count, std::optional<sort::TypedKeyField> first_field)
+    : job_(job), layout_(get_sampled_layout(format)), first_field_(first_field), inputs_(job) {
   const sort::RecordLayout& layout = layout_;
   const proto::Plan& plan = job.plan();
   const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
@@ -181,8 +190,7 @@ proto::Partitioning KeySample::choose_partitioning() const {
   if (task_count_ == 0) return partitioning;
   const size_t key_size = layout_.get_key_size();
   const std::string zero_key(key_size, '\0');
-  const SortedSample sample(keys_.empty() ? zero_key : keys_, layout_);
-  const size_t value_size = layout_.get_first_field_size();
+  const SortedSample sample(keys_.empty() ? zero_key : keys_, layout_, first_field_);
   std::vector<sort::Cut> cuts;
   // Adds the cuts around the records that share the first `size` bytes of a key.
   const auto add_edges = [&](size_t rank, size_t size) {
@@ -193,7 +201,8 @@ proto::Partitioning KeySample::choose_partitioning() const {
   const auto add_cut = [&](size_t rank) {
     if (rank > 0 && sample.get_key(rank - 1) == sample.get_key(rank)) add_edges(rank, key_size);
     const bool starts_value = sample.is_value_start(rank);
-    cuts.push_back(get_value_start(sample.get_key(rank), starts_value ? value_size : key_size));
+    cuts.push_back(get_value_start(sample.get_key(rank),
+                                   starts_value ? sample.get_value_size(rank) : key_size));
     return starts_value;
   };
 
@@ -210,12 +219,11 @@ proto::Partitioning KeySample::choose_partitioning() const {
     }
     if (range_index + 1 == range_count) break;
     // The rebalancer needs the exact size of a value that a boundary divides.
-    if (!add_cut(end)) add_edges(end, value_size);
+    if (!add_cut(end)) add_edges(end, sample.get_value_size(end));
   }
 
   if (job_.request().has_text_format()) {
-    // A key precedes its padded form.
-    for (sort::Cut& cut : cuts) cut.key.resize(cut.key.find_last_not_of('\0') + 1);
+    for (sort::Cut& cut : cuts) cut = remove_padding(std::move(cut));
   }
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "partition/splits.h"
 #include "proto/state.pb.h"
 #include "sort/record_format.h"
+#include "sort/typed_key.h"
 
 namespace rangesort::partition {
 
@@ -14,8 +16,10 @@ namespace rangesort::partition {
 // maps end their blocks. `job` has a plan, and must outlive this object.
 class KeySample {
  public:
-  // Makes at least `min_task_count` tasks, if there are that many splits.
-  KeySample(const proto::JobRecord& job, const sort::RecordFormat& format, uint32_t min_task_count);
+  // Makes at least `min_task_count` tasks, if there are that many splits. `first_field` is as in
+  // Rebalancer::Parameters.
+  KeySample(const proto::JobRecord& job, const sort::RecordFormat& format, uint32_t min_task_count,
+            std::optional<sort::TypedKeyField> first_field = {});
 
   uint32_t get_task_count() const { return task_count_; }
   // They depend only on the plan and the splits.
@@ -33,6 +37,7 @@ class KeySample {
 
   const proto::JobRecord& job_;
   const sort::RecordLayout layout_;
+  const std::optional<sort::TypedKeyField> first_field_;
   const proto::PinnedInputs inputs_;
   uint32_t task_count_ = 0;
   double sampled_fraction_ = 0;

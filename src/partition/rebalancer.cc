@@ -271,6 +271,10 @@ void Rebalancer::plan_next_round() {
   boundaries.back() = cuts.back();
   for (const RankedCut boundary : boundaries) {
     if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
+    if (!parameters_.first_field || !sort::divides_truncated_key(boundary->first)) continue;
+    for (const sort::Cut& edge : get_key_edges(boundary->first)) {
+      if (!ranks_.contains(edge)) proposed_cuts_.push_back(edge);
+    }
   }
   if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kCounts);
   std::vector<ValueRanks> values = list_counted_values();
@@ -631,10 +635,10 @@ void Rebalancer::accept_boundaries() {
     RS_CHECK(check_range_size(boundaries[index - 1], boundaries[index]) == true);
   }
   if (!has_rows()) return build_ranges();
-  // Each range then either shrinks, or has the whole value.
+  // Each range then either shrinks, or has all rows with the truncated key.
   for (RankedCut& boundary : boundaries) {
     if (!sort::divides_truncated_key(boundary->first)) continue;
-    const auto [start, end] = get_value_edges(boundary->first);
+    const auto [start, end] = find_edges(get_key_edges(boundary->first));
     boundary = end->second - boundary->second < boundary->second - start->second ? end : start;
   }
   boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
@@ -686,32 +690,51 @@ bool Rebalancer::is_inner_cut(const sort::Cut& position) const {
   return position != sort::Cut{} && position != end_position_;
 }
 
+// Returns nothing unless the key has all of the first of several fields.
+std::optional<size_t> Rebalancer::measure_first_field(const sort::Cut& position) const {
+  if (!parameters_.first_field || position == end_position_) return std::nullopt;
+  return sort::measure_key_field(*parameters_.first_field, sort::truncate_key(position.key));
+}
+
 std::string_view Rebalancer::get_value(const sort::Cut& position) const {
   return std::string_view(position.key)
-      .substr(0, has_rows() ? sort::kMaxCutKeySize : parameters_.value_size);
+      .substr(0, has_rows() ? measure_first_field(position).value_or(sort::kMaxCutKeySize)
+                            : parameters_.value_size);
 }
 
 bool Rebalancer::is_inside_value(const sort::Cut& position) const {
-  if (has_rows()) return position.run_id != 0 || position.ordinal != 0;
+  if (has_rows()) {
+    return position.run_id != 0 || position.ordinal != 0 ||
+           measure_first_field(position).value_or(SIZE_MAX) < position.key.size();
+  }
   return position.key.size() == parameters_.key_size &&
          (position.run_id != 0 || position.ordinal != 0 ||
           position.key.find_first_not_of('\0', parameters_.value_size) != std::string::npos);
 }
 
 sort::Cut Rebalancer::get_position_before_value(const sort::Cut& position) const {
-  return has_rows() ? sort::Cut{position.key}
+  return has_rows() ? sort::Cut{std::string(get_value(position))}
                     : get_value_start(position.key, parameters_.value_size);
 }
 
 sort::Cut Rebalancer::get_position_after_value(const sort::Cut& position) const {
+  if (const std::optional<size_t> size = measure_first_field(position)) {
+    // The first byte of a field is small, so there is such a position.
+    return remove_padding(get_value_end(get_value(position), *size).value());
+  }
   if (has_rows()) return {std::string(get_value(position)) + '\0'};
   return get_value_end(position.key, parameters_.value_size).value_or(end_position_);
 }
 
 // Requires: the start and the end of the value have been counted.
 std::array<Rebalancer::RankedCut, 2> Rebalancer::get_value_edges(const sort::Cut& position) const {
-  const auto start = ranks_.find(get_position_before_value(position));
-  const auto end = ranks_.find(get_position_after_value(position));
+  return find_edges({get_position_before_value(position), get_position_after_value(position)});
+}
+
+std::array<Rebalancer::RankedCut, 2> Rebalancer::find_edges(
+    const std::array<sort::Cut, 2>& edges) const {
+  const auto start = ranks_.find(edges[0]);
+  const auto end = ranks_.find(edges[1]);
   RS_CHECK(start != ranks_.end() && end != ranks_.end());
   return {&*start, &*end};
 }

@@ -16,6 +16,7 @@
 #include "partition/value_bounds.h"
 #include "proto/job.pb.h"
 #include "proto/worker.pb.h"
+#include "sort/typed_key.h"
 
 namespace rangesort::partition {
 
@@ -39,10 +40,10 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 // value's edge if the limit allows; if other boundaries must move for that, they get new targets.
 // Where the error may be what divides a value, records are counted exactly.
 //
-// For rows, a record is a byte with the truncated key of its row, which is also its value. So a cut
-// may lie within one row. That row belongs on its left, which the limits allow for. In the end,
-// boundaries leave the values that may stand for several keys, whatever the balance, and ranges
-// without the start of a row are dropped. There may then be fewer than range_count.
+// For rows, a record is a byte with the truncated key of its row. So a cut may lie within one row.
+// That row belongs on its left, which the limits allow for. In the end, boundaries leave the
+// truncated keys that may stand for several keys, whatever the balance, and ranges without the
+// start of a row are dropped. There may then be fewer than range_count.
 //
 // Measurements: journal/rebalancing.md and journal/rebalancing-at-scale.md.
 class Rebalancer {
@@ -57,6 +58,8 @@ class Rebalancer {
     uint64_t max_samples_per_round;
     uint64_t max_cuts_per_round = UINT64_MAX;  // At least 2.
     uint64_t max_row_bytes = 0;  // Of the largest row. At most half of window_capacity.
+    // Of rows whose keys have several fields. Otherwise a value is the truncated key.
+    std::optional<sort::TypedKeyField> first_field;
   };
 
   // `hints` are increasing cuts at which blocks of many runs end. There may be none.
@@ -145,11 +148,13 @@ class Rebalancer {
   void build_ranges();
   bool has_rows() const { return parameters_.key_size == sort::kVariableKeySize; }
   bool is_inner_cut(const sort::Cut& position) const;
+  std::optional<size_t> measure_first_field(const sort::Cut& position) const;
   std::string_view get_value(const sort::Cut& position) const;
   bool is_inside_value(const sort::Cut& position) const;
   sort::Cut get_position_before_value(const sort::Cut& position) const;
   sort::Cut get_position_after_value(const sort::Cut& position) const;
   std::array<RankedCut, 2> get_value_edges(const sort::Cut& position) const;
+  std::array<RankedCut, 2> find_edges(const std::array<sort::Cut, 2>& edges) const;
   proto::Interval create_interval(RankedCut lower, RankedCut upper) const;
 
   Parameters parameters_;

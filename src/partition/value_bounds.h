@@ -1,6 +1,7 @@
 // The cuts around all records that share the first field of their key.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -25,6 +26,17 @@ inline std::optional<sort::Cut> get_value_end(std::string_view key, size_t value
     if (position.key[index] != '\0') return position;
   }
   return std::nullopt;
+}
+
+// Returns the positions before and after all rows with the key of `position`.
+inline std::array<sort::Cut, 2> get_key_edges(const sort::Cut& position) {
+  return {sort::Cut{position.key}, sort::Cut{position.key + '\0'}};
+}
+
+// Removes the final zeros of the key. For rows, they would put shorter keys on the left.
+inline sort::Cut remove_padding(sort::Cut position) {
+  position.key.resize(position.key.find_last_not_of('\0') + 1);
+  return position;
 }
 
 }  // namespace rangesort::partition

@@ -3,6 +3,7 @@
 #include "proto/job_error.h"
 #include "proto/record_sizes.h"
 #include "scheduler/jobs/input_reconciliation.h"
+#include "text/text_schema.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -20,6 +21,13 @@ std::string describe_retained_runs(const proto::PersistentState& state,
                      largest.second, largest.first);
 }
 
+std::optional<sort::TypedKeyField> find_first_field(const proto::JobRequest& request) {
+  if (!request.has_text_format()) return std::nullopt;
+  const std::vector<text::KeyField> key =
+      text::RecordSyntax::parse(proto::make_record_format(request)).value().format.key;
+  return key.size() > 1 ? std::optional(key.front().order) : std::nullopt;
+}
+
 }  // namespace
 
 ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -29,6 +37,7 @@ ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const pro
       job(job),
       details(details),
       format(sort::RecordFormat::parse(proto::make_record_format(job.request())).value()),
+      first_field(find_first_field(job.request())),
       statistics(context, cluster, job, details),
       budget(context, job) {}
 

@@ -10,6 +10,7 @@
 #include "scheduler/jobs/optional_work_budget.h"
 #include "scheduler/jobs/shortage_timer.h"
 #include "sort/record_format.h"
+#include "sort/typed_key.h"
 
 namespace rangesort::scheduler {
 
@@ -37,6 +38,7 @@ struct ExecutionContext {
   const proto::JobRecord& job;
   proto::JobDetails& details;
   const sort::RecordFormat format;
+  const std::optional<sort::TypedKeyField> first_field;  // Of a text key with several fields.
   JobStatistics statistics;
   OptionalWorkBudget budget;
 

@@ -53,7 +53,8 @@ partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
           .value_size = format.has_rows() ? 0 : format.get_layout().get_first_field_size(),
           .max_samples_per_round = sample_bytes / (key_size + kCutOverheadBytes),
           .max_cuts_per_round = partition::get_max_cut_count(plan.slot_bytes(), key_size),
-          .max_row_bytes = plan.max_row_bytes()};
+          .max_row_bytes = plan.max_row_bytes(),
+          .first_field = job.first_field};
 }
 
 }  // namespace

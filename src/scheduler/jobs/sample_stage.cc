@@ -34,7 +34,7 @@ uint64_t sum_unmapped_raw_bytes(const proto::JobRecord& job) {
 
 SampleStage::SampleStage(ExecutionContext& job)
     : job_(job),
-      sample_(job.job, job.format, job.cluster.workers.get_connected_count()),
+      sample_(job.job, job.format, job.cluster.workers.get_connected_count(), job.first_field),
       tasks_(job.context, job.cluster, sample_.get_task_count(), create_policy()) {
   for (uint32_t index = 0; index < sample_.get_task_count(); ++index) {
     tasks_.set_need(index, Need::kRequired);
