@@ -1,8 +1,6 @@
 # Bug 31: a night is called complete although its late output is damaged
 
-State: partly fixed
-
-Known issue: The nightly command checks only the presence and size of its own night's files, so it exits with 0 beside other damage, which fails a read; schedule `rangesort verify` of the dataset.
+State: requirement
 
 Found by the model tester "operator" (find 7), on 2b3457f.
 
@@ -31,3 +29,9 @@ In `tests/integration/test_nightly_window.py`: `test_damaged_late_output_fails_e
 ## Release 2.0
 
 The script and its verification are gone: a sync lists every night, and reading them all each night is too costly. The commit reads a new output, and a command checks the sizes of its own night's files. The original script, adapted, gets status 1 for a deleted range and 0 for a flipped bit. `test_damaged_output_is_reported_and_can_be_sorted_again` asserts that the next night exits with 0, and that `verify` names the file.
+
+## A check at a bounded cost
+
+Each sync checks the manifest and the file sizes of every live output of its partitions, with one listing for each, and reads `--verify-bytes` (256 MiB) of their records from a random position. Damage is exit status 1 and a `damaged` entry with its position, which later syncs read again. Without the entry, the next night would exit with 0 again. A stored rotation was rejected: an idle sync would have to append to the log.
+
+A flipped bit elsewhere changes no size, time or ETag, so only a read of everything finds it at once: 15 TB each night for a month of the main job. No read returns it, since each block has a checksum. The manual therefore says what exit status 0 covers, and that `rangesort verify` reads everything. No other model has reviewed this verdict. See `test_damaged_output_is_reported_and_can_be_sorted_again` and `test_damage_in_a_verified_share_is_reported_until_it_is_repaired`.

@@ -38,3 +38,7 @@ By a model that did not write the above. It cut `b.dat` by one byte, and then ov
 - The two situations are not always equal. A cut file has readable first records, and a true repair starts with them. Recording their hash would have told the two apart in this experiment, and in most cases of [bug 141](bug-141-reused-url-hides-omitted-file.md). It was not built. It would need an acknowledgement for each repair that changes the start, as that of a wrong header or of foreign content does, and it decides nothing for a file that is unreadable or has no whole record.
 
 Verdict: no default decides every case, so the manual's requirement of a checksum file stands. The claim is too strong for cut files, where a safer default is possible.
+
+## The safer default
+
+A sync now records the hashes of a malformed file's first 16 records. A good file under its name is a repair if most of them match, if it has the same version (so the options were wrong), or if a checksum file confirms it. Without a readable record, any file is a repair but an alias. Any other file is sorted, and the entry stays as `unrepaired`. The cost is an acknowledgement for a repair that changes the first records. See `test_file_without_the_records_of_a_cut_one_is_no_repair`.

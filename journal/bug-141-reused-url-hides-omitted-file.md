@@ -52,3 +52,7 @@ Pending entries belong to one partition, so no other night's file, merge or reus
 ## Independent review
 
 By a model that did not write the above. It considered requiring an acknowledgement for every repair, which is safe but stops no mistake, since the operator sees what the program sees. A checksum file decides only while it is the first delivery's: a next delivery that also replaces the checksum file passes for the repair. A dated directory always decides. It did not run the tests. Verdict: the requirement stands.
+
+## Since then
+
+The hashes of [bug 110](bug-110-completed-upload-warns.md#the-safer-default) decide most cases. The requirement remains for a bad file without a readable record, and for two deliveries that start alike.

@@ -1,8 +1,6 @@
 # Bug 231: a first night whose command recorded nothing is not sorted by later nights
 
-State: open
-
-Known issue: If a dataset's very first nightly command fails before it records anything, later nights exit with 0 and only print a notice about that night; repeat its command.
+State: fixed
 
 Reported by the model that wrote `dataset sync`, and judged by a model tester.
 
@@ -29,3 +27,7 @@ A model reviewer started a dataset with night 2 beside an unsorted night 1, and 
 The two histories cannot be told apart: no default gives both their right result. But a safe default exists, and its cost is overstated above. One `missed` entry for the nearest earlier night would do, whatever the number of earlier nights. History B would then need one `dataset acknowledge` or `expire` for the dataset's lifetime. Release 1.3 exited with 4 here.
 
 Verdict: a trade-off, and no impossibility. The bug therefore stays open.
+
+## Fix
+
+The reviewer's default. The nearest earlier night that has files gets a `missed` entry, and a flag that keeps it from counting as the first partition. Sorting it moves the entry to the night before; an expiry or an acknowledgement ends the matter. This also covers a night that release 1.3 missed before its oldest remaining output. `test_nearest_night_before_the_first_is_missed_until_the_operator_decides` replaced the test above.

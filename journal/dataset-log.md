@@ -56,7 +56,7 @@ With g++ `-O3` on an idle machine, 15 opens in three runs took 0.033 to 0.074 s.
 
 The wrong guess was that 100,000 names cost 40 ms. The first version also searched the block of the next entry, and so missed a deleted entry 99 when checkpoint 100 was absent too; its unit test found that.
 
-The loss of all newest entries cannot be seen in the log. The outputs of those entries remain, and their manifests name the dataset.
+The loss of all newest entries cannot be seen in the log. The outputs of those entries remain, and their manifests name the dataset. [Receipts](bug-341-lost-entry-without-output.md) were added later.
 
 ## Cost for the main job
 

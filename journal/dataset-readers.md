@@ -17,7 +17,7 @@ Readers of release 1.3 found a night's outputs by name, and decided from dates, 
 | A shell expands `ROOT/*` | Superseded names stand for their successor, which is read once. |
 | An output below the root that the log lacks | Left out of a root and a glob, with a warning. Its own name still reads it, because users keep months beside their nights. |
 | Sources within one dataset | Not compared, unless adoption has found duplicates. The log has decided, also for kept copies. |
-| The log has lost its newest entries | The listing of the root shows an output of an unknown transaction, and the read fails. Lost entries that published no output leave no such trace. |
+| The log has lost its newest entries | The listing of the root shows an output of an unknown transaction, and the read fails. Lost entries that published no output leave only their [receipts](bug-341-lost-entry-without-output.md). |
 | A read fails during a vacuum | It reads the log again, and names the vacuum in place of the missing file. |
 
 ## A job's input

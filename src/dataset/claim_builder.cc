@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "dataset/file_repair.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
@@ -186,10 +187,24 @@ class ClaimBuilder {
     const auto get_content = [](const proto::SourceFile& file) {
       return std::pair(file.size_bytes(), file.digest().checksum());
     };
+    absl::flat_hash_map<std::string_view, const PendingFile*> omitted_files;
+    for (const PendingFile& pending : view_.partition.pending_files()) {
+      if (pending.reason() == PendingFile::OMITTED && !pending.is_acknowledged()) {
+        omitted_files[pending.file().url()] = &pending;
+      }
+    }
+    // The next plan gives the entry of such a file its reason.
+    const auto is_other_file = [&](size_t index) {
+      const auto omitted = omitted_files.find(files_[index].url());
+      return omitted != omitted_files.end() &&
+             !is_repair(*omitted->second, files_[index], verdicts_[index].kind == Kind::kAlias);
+    };
+    absl::flat_hash_set<std::string_view> other_urls;
     const bool has_entries =
         !view_.partition.pending_files().empty() || !job_.provenance().removed_sources().empty();
     for (size_t index = 0; index < files_.size(); ++index) {
       if (has_entries) read_urls.insert(files_[index].url());
+      if (is_other_file(index)) other_urls.insert(files_[index].url());
       if (verdicts_[index].kind != Kind::kPending) {
         if (has_entries) accepted_contents.insert(get_content(files_[index]));
         continue;
@@ -212,7 +227,10 @@ class ClaimBuilder {
     for (const PendingFile& pending : view_.partition.pending_files()) {
       const bool has_ended = is_ended_by_url(pending) ? read_urls.contains(pending.file().url())
                                                       : pending.reason() == PendingFile::MISSED;
-      if (!has_ended) pending_files.push_back(pending);
+      if (!has_ended ||
+          (pending.reason() == PendingFile::OMITTED && other_urls.contains(pending.file().url()))) {
+        pending_files.push_back(pending);
+      }
     }
     std::erase_if(pending_files, [&](const PendingFile& pending) {
       return pending.reason() == PendingFile::VANISHED &&

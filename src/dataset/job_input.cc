@@ -30,7 +30,8 @@ void add_pending_files(const proto::Partition& partition, output::Manifest& mani
     if (pending.is_acknowledged()) continue;
     const std::string& url = pending.file().url();
     if (pending.reason() == proto::PendingFile::LATE) manifest.late_files.push_back(url);
-    if (pending.reason() == proto::PendingFile::OMITTED) {
+    if (pending.reason() == proto::PendingFile::OMITTED ||
+        pending.reason() == proto::PendingFile::UNREPAIRED) {
       manifest.omitted_files.push_back({url, "input_malformed", pending.message()});
     }
   }

@@ -32,6 +32,11 @@ std::string get_entry_url(std::string_view root_url, uint64_t version) {
   return get_metadata_url(root_url, fmt::format("log/{:020}{}", version, kEntrySuffix));
 }
 
+// Follows its entry, and shows that the entry has existed.
+std::string get_receipt_url(std::string_view root_url, uint64_t version) {
+  return get_metadata_url(root_url, fmt::format("receipts/{:020}", version));
+}
+
 std::string get_checkpoint_url(std::string_view root_url, uint64_t version) {
   return get_metadata_url(root_url,
                           fmt::format("checkpoints/{:020}{}", version, kCheckpointSuffix));
@@ -142,7 +147,10 @@ Result<Log> Log::open(const std::string& root_url, const std::string& dataset_id
   if (!dataset_id.empty() && log.snapshot_.settings().dataset_id() != dataset_id) {
     return make_absent_root_error(root_url, dataset_id);
   }
-  if (log.snapshot_.has_settings()) return log;
+  if (log.snapshot_.has_settings()) {
+    RS_RETURN_IF_ERROR(log.check_head());
+    return log;
+  }
   return make_path_error(StatusCode::kNotFound, root_url, "path={} is no dataset: it has no {}",
                          root_url, get_entry_url(root_url, 0));
 }
@@ -189,6 +197,19 @@ Status Log::advance_to_head(proto::DatasetSnapshot& snapshot) const {
     RS_RETURN_IF_ERROR(apply_entry_file(root_url_, version, *content, snapshot, {}));
   }
   return snapshot.has_settings() ? check_root(snapshot) : Status();
+}
+
+Status Log::check_head() {
+  const uint64_t version = snapshot_.version() + 1;
+  const std::string receipt_url = get_receipt_url(root_url_, version);
+  const Status status = storage_->get_file_info(receipt_url).status();
+  if (!status.ok()) return keep_outage(status);
+  // Another writer may have appended that entry since.
+  RS_RETURN_IF_ERROR(advance_to_head(snapshot_));
+  if (snapshot_.version() >= version) return {};
+  return make_entry_error(
+      StatusCode::kDataLoss, root_url_, version,
+      fmt::format("it is missing, but was written, as path={} shows", receipt_url));
 }
 
 Status Log::append(const ChangeBuilder& build_changes) {
@@ -322,6 +343,10 @@ Result<bool> Log::try_append(Changes changes) {
                : change_error_code(status, StatusCode::kUnavailable);
   }
   snapshot_ = std::move(next);
+  if (const Status written = write_checked_file(get_receipt_url(root_url_, entry.version()), "");
+      !written.ok()) {
+    log_warning("receipt not written error={}", get_message(written));
+  }
   RS_RETURN_IF_ERROR(inject_fault("dataset.after_" + kind, url));
   if (entry.version() > 0 && entry.version() % kBlockEntryCount == 0) {
     // Readers replay a block without one.
@@ -335,7 +360,7 @@ Result<bool> Log::try_append(Changes changes) {
 Status prepare_root(const std::string& root_url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(root_url));
   // The probe deletes its object, which a policy may allow only for leases.
-  for (const std::string_view name : {"leases", "log", "checkpoints", "sources"}) {
+  for (const std::string_view name : {"leases", "log", "receipts", "checkpoints", "sources"}) {
     RS_RETURN_IF_ERROR(storage->prepare_directory(get_metadata_url(root_url, name)));
     if (is_s3_url(root_url)) break;  // A store has no directories, and one probe suffices.
   }

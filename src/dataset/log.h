@@ -67,6 +67,7 @@ class Log {
   Status replay_entries(proto::DatasetSnapshot& snapshot, uint64_t last_version,
                         const EntryVisitor& visit_entry = {}) const;
   Status advance_to_head(proto::DatasetSnapshot& snapshot) const;
+  Status check_head();
   Status check_root(const proto::DatasetSnapshot& snapshot) const;
   Result<bool> try_append(Changes changes);
 

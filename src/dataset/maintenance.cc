@@ -8,6 +8,7 @@
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
 #include "input/input_listing.h"
+#include "proto/input_file.h"
 
 namespace rangesort::dataset {
 namespace {
@@ -81,7 +82,7 @@ Status add_discard(const std::string& root_url, const proto::Partition& partitio
   proto::SourceTable table;
   const auto take_files = [&](std::vector<proto::InputFile>& files) {
     for (const proto::InputFile& file : files)
-      table.add_rows()->mutable_file()->set_url(file.url());
+      *table.add_rows()->mutable_file() = proto::make_source_file(file);
     files.clear();
     return Status();
   };

@@ -39,7 +39,8 @@ PendingFile make_omitted_file(const proto::BadFile& file) {
 
 bool is_ended_by_url(const PendingFile& pending) {
   return pending.reason() != PendingFile::VANISHED && pending.reason() != PendingFile::MISSED &&
-         pending.reason() != PendingFile::DUPLICATED;
+         pending.reason() != PendingFile::DUPLICATED &&
+         pending.reason() != PendingFile::UNREPAIRED && pending.reason() != PendingFile::DAMAGED;
 }
 
 proto::PendingChange make_pending_change(const proto::Partition& partition,
@@ -56,6 +57,9 @@ proto::PendingChange make_pending_change(const proto::Partition& partition,
       continue;
     }
     PendingFile file = *entry.mapped();
+    if (!file.has_readable_head() && old_file.has_readable_head()) {
+      *file.mutable_readable_head() = old_file.readable_head();
+    }
     file.set_since_version(old_file.since_version());
     file.set_is_acknowledged(old_file.is_acknowledged() &&
                              has_same_content(file.file(), old_file.file()));

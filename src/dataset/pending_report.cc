@@ -41,6 +41,12 @@ std::pair<std::string_view, std::string_view> describe_reason(PendingFile::Reaso
     case PendingFile::AMBIGUOUS:
       return {"may be corrections of files with other URLs",
               "declare what they are, as `dataset files` says, and run `dataset sync`"};
+    case PendingFile::UNREPAIRED:
+      return {"were malformed, and other files have taken their names",
+              "have their records sent again, and run `dataset acknowledge`"};
+    case PendingFile::DAMAGED:
+      return {"are outputs whose reads fail",
+              "restore their files, or delete them and run `dataset sync --rebuild NAME`"};
     case PendingFile::ORPHANED:
       return {"may be copies of files in an output that the dataset has not adopted",
               "name that output or its merge in `dataset init --expired`, or run `dataset sync "

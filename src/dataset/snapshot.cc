@@ -193,6 +193,7 @@ class SnapshotEditor {
       partition->set_series(adopted.series());
       partition->set_is_expired(adopted.is_expired());
     }
+    if (!adopted.outputs().empty()) partition->clear_precedes_start();
     if (adopted.has_request()) *partition->mutable_request() = adopted.request();
     if (partition->tables().empty() && adopted.request().input_urls_size() > 1) {
       *partition->mutable_original_input_urls() = adopted.request().input_urls();
@@ -242,6 +243,7 @@ class SnapshotEditor {
     if (partition->tables().empty() && !transaction.original_input_urls().empty()) {
       *partition->mutable_original_input_urls() = transaction.original_input_urls();
     }
+    if (!partition->is_expired()) partition->clear_precedes_start();
     partition->set_series(transaction.series());
     partition->set_has_own_sources(transaction.has_own_sources());
     proto::Transaction& opened = *snapshot_.add_transactions() = transaction;
@@ -320,6 +322,14 @@ class SnapshotEditor {
       if (retired.output().path() == successor_path) retired.set_state(RetiredOutput::DELETED);
     }
     partition.mutable_outputs()->DeleteSubrange(index, count);
+    proto::PendingChange change;
+    for (const proto::PendingFile& file : partition.pending_files()) {
+      if (file.reason() == proto::PendingFile::DAMAGED &&
+          find_live_output(partition, file.file().url()) == nullptr) {
+        *change.add_resolved() = file;
+      }
+    }
+    apply_pending_change(change, snapshot_.version(), *partition.mutable_pending_files());
   }
 
   Status add_output(const proto::Transaction& transaction, proto::DatasetOutput output,
@@ -367,8 +377,10 @@ class SnapshotEditor {
   }
 
   Status change_pending_files(const proto::PendingChange& change) {
+    const bool is_new = find_partition(snapshot_, change.partition()) == nullptr;
     RS_ASSIGN_OR_RETURN(proto::Partition* const partition,
                         get_or_add_partition(change.partition()));
+    if (is_new) partition->set_precedes_start(change.precedes_start());
     apply_pending_change(change, snapshot_.version(), *partition->mutable_pending_files());
     return {};
   }

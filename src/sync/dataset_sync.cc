@@ -14,6 +14,7 @@
 #include "storage/url.h"
 #include "sync/abandoned_sources.h"
 #include "sync/input_roots.h"
+#include "sync/output_checks.h"
 #include "sync/partition_checks.h"
 #include "sync/path_template.h"
 
@@ -65,6 +66,7 @@ class DatasetSync {
       RS_ASSIGN_OR_RETURN(const bool is_known, retract_abandoned_sources());
       if (is_known) sync_targets(/*is_second_pass=*/true);
     }
+    RS_RETURN_IF_ERROR(check_live_outputs());
     result_.root_url = options_.root_url;
     result_.snapshot = get_snapshot();
     result_.ignores_pending_files = options_.is_dry_run || (options_.night && options_.job.prepare);
@@ -275,6 +277,22 @@ class DatasetSync {
     return true;
   }
 
+  Status check_live_outputs() {
+    if (!log_ || std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
+      return {};
+    OutputCheckOptions options{.verified_bytes = options_.is_dry_run ? 0 : options_.verified_bytes,
+                               .records_damage = !options_.is_dry_run};
+    for (size_t index = 0; index < targets_.size(); ++index) {
+      if (!targets_[index].is_preparation) options.partition_names.insert(targets_[index].name);
+      for (const proto::JobStatus& job : result_.partitions[index].jobs) {
+        options.verified_job_ids.insert(job.job_id());
+      }
+    }
+    RS_ASSIGN_OR_RETURN(auto errors, check_outputs(*log_, options, stop_.get_token()));
+    for (PartitionResult& result : result_.partitions) result.status.Update(errors[result.name]);
+    return {};
+  }
+
   void check_result(const PartitionTarget& target, PartitionResult& result) {
     const proto::Partition* const partition = dataset::find_partition(get_snapshot(), target.name);
     const bool has_outputs = partition != nullptr && !partition->outputs().empty();
@@ -294,9 +312,6 @@ class DatasetSync {
                      "input={}: has no records; pass --allow-empty to accept an empty night",
                      fmt::join(target.request.input_urls(), " ")),
           kReasonNoFiles);
-    }
-    if (has_outputs && target.is_primary) {
-      result.status.Update(check_output_files({options_.root_url, get_snapshot(), target.name}));
     }
     if (!has_outputs || !target.request.has_expected_record_count() || options_.is_dry_run) return;
     const uint64_t record_count = dataset::sum_live_totals(*partition).record_count();

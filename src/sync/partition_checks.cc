@@ -10,7 +10,6 @@
 #include "dataset/pending_changes.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
-#include "output/manifest.h"
 #include "proto/input_file.h"
 #include "provenance/overlap.h"
 #include "storage/url.h"
@@ -145,25 +144,6 @@ Result<InputComparison> compare_input(const dataset::PartitionView& view,
                                                    directories.get_directory(url)))));
   }
   return comparison;
-}
-
-Status check_output_files(const dataset::PartitionView& view) {
-  for (const proto::DatasetOutput& output : view.partition.outputs()) {
-    const std::string url = storage::join_url(view.root_url, output.path());
-    const Result<output::Manifest> manifest = output::read_manifest(url);
-    // Only a reader needs access to an output, and a deleted one has its own report.
-    if (absl::IsPermissionDenied(manifest.status()) || absl::IsNotFound(manifest.status()))
-      continue;
-    RS_RETURN_IF_ERROR(manifest.status());
-    if (manifest->job_id != output.job_id()) {
-      return make_path_error(StatusCode::kDataLoss, url,
-                             "output={} has job_id={}, but the dataset's log has job_id={}", url,
-                             manifest->job_id, output.job_id());
-    }
-    std::vector<proto::InputFile> files(manifest->ranges.size());
-    RS_RETURN_IF_ERROR(output::pin_range_files(url, manifest->ranges, files));
-  }
-  return {};
 }
 
 }  // namespace rangesort::sync

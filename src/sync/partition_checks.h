@@ -28,7 +28,4 @@ Result<InputComparison> compare_input(const dataset::PartitionView& view,
                                       const PartitionTarget& target,
                                       const std::stop_token& stop_token);
 
-// Returns kDataLoss if a live output is not the one in the log, or lacks a range file.
-Status check_output_files(const dataset::PartitionView& view);
-
 }  // namespace rangesort::sync

@@ -50,9 +50,9 @@ Status remove_discarded_files(const dataset::PartitionView& view,
   if (table_id.empty() || files.empty()) return {};
   RS_ASSIGN_OR_RETURN(const auto entries, dataset::read_url_index(view.root_url, table_id));
   absl::flat_hash_set<uint64_t> hashes;
-  for (const dataset::UrlIndexEntry& entry : entries) hashes.insert(entry.url_hash);
-  std::erase_if(files,
-                [&](const auto& file) { return hashes.contains(dataset::hash_url(file.url())); });
+  for (const dataset::UrlIndexEntry& entry : entries) hashes.insert(entry.version_hash);
+  std::erase_if(
+      files, [&](const auto& file) { return hashes.contains(dataset::hash_file_version(file)); });
   return {};
 }
 

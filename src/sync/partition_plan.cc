@@ -50,7 +50,8 @@ class PartitionPlanner {
   Result<PartitionPlan> make_plan() && {
     RS_RETURN_IF_ERROR(list_input());
     if (target_.is_preparation) {
-      plan_.unsorted_file_count = is_first_ ? listing_.input.files.size() : 0;
+      plan_.unsorted_file_count =
+          is_first_ && !target_.precedes_start ? listing_.input.files.size() : 0;
       if (plan_.unsorted_file_count > 0) set_job_request(partition_.name());
       return std::move(plan_);
     }
@@ -66,7 +67,7 @@ class PartitionPlanner {
     } else {
       RS_RETURN_IF_ERROR(plan_later_output());
     }
-    complete_plan();
+    RS_RETURN_IF_ERROR(complete_plan());
     return std::move(plan_);
   }
 
@@ -246,6 +247,12 @@ class PartitionPlanner {
         !plan_.has_input && !partition_.pending_files().empty() && remaining_entries_.empty();
     if (target_.needs_job || is_resolved) request_.set_allow_empty(true);
     if (request_.input_urls().empty() || (!plan_.has_input && !request_.allow_empty())) return;
+    if (target_.precedes_start) {
+      return add_missed_entry(
+          "it is the last input before the dataset's first partition; naming it, or an earlier "
+          "one, "
+          "sorts it, and expiring it leaves out all of them");
+    }
     if (is_adoption_gap()) return add_missed_entry("the partition had no output at the adoption");
     if (dataset::find_open_transaction(view_.snapshot, partition_.name()) == nullptr &&
         dataset::is_path_used(view_.snapshot, partition_.name())) {
@@ -347,7 +354,7 @@ class PartitionPlanner {
     plan_.transaction = std::move(transaction);
   }
 
-  void complete_plan() {
+  Status complete_plan() {
     plan_.unsorted_file_count = outcome_.unsorted_urls.size();
     for (proto::SourceRow& row : outcome_.rows) *plan_.table.add_rows() = std::move(row);
     std::vector<PendingFile>& entries = remaining_entries_;
@@ -365,7 +372,10 @@ class PartitionPlanner {
       }
       if (refused_entry_) entries.push_back(*refused_entry_);
     }
+    RS_RETURN_IF_ERROR(add_readable_heads(partition_, request_, entries));
     plan_.pending = dataset::make_pending_change(partition_, entries);
+    plan_.pending.set_precedes_start(target_.precedes_start);
+    return {};
   }
 
   const dataset::PartitionView& view_;

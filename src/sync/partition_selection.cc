@@ -8,6 +8,7 @@
 #include "dataset/name_patterns.h"
 #include "dataset/snapshot.h"
 #include "input/file_names.h"
+#include "input/input_listing.h"
 #include "storage/url.h"
 #include "sync/path_template.h"
 
@@ -62,6 +63,7 @@ class TargetSelector {
       if (!key) continue;
       indexes_by_key_.try_emplace(*key, candidates_.size());
       candidates_.push_back({.key = *key, .partition = &partition, .target = {partition.name()}});
+      if (partition.precedes_start()) continue;
       if (first_key_.empty() || *key < first_key_) first_key_ = *key;
     }
     for (const std::string& name : snapshot_.settings().first_nights()) {
@@ -171,11 +173,47 @@ class TargetSelector {
       target.is_preparation = candidate.key > find_partition_key(options_, last).value_or(last);
       if (target.is_preparation && !options_.job.prepare) return false;
     }
-    if (!target.is_named && is_date(candidate.key) && candidate.key < first_key_) {
-      earlier_names_.push_back(target.name);
-      return false;
-    }
+    target.precedes_start =
+        !target.is_named && is_date(candidate.key) && candidate.key < first_key_;
     return true;
+  }
+
+  Result<bool> has_files(Candidate candidate) {
+    RS_RETURN_IF_ERROR(complete_target(candidate));
+    bool has_file = false;
+    const auto take_files = [&](std::vector<proto::InputFile>& files) {
+      has_file = !files.empty();
+      files.clear();
+      return Status();
+    };
+    RS_RETURN_IF_ERROR(keep_outage(
+        input::inspect_inputs(candidate.target.request, {.filter_files = take_files}).status()));
+    return has_file;
+  }
+
+  // Another system may have billed the dates before the first partition, or the dataset's first
+  // command may have failed. One entry, for the nearest of them, makes the operator decide.
+  Status drop_earlier_candidates() {
+    std::vector<std::string> dropped_names;
+    bool has_nearest = false;
+    for (size_t index = candidates_.size(); index-- > 0;) {
+      Candidate& candidate = candidates_[index];
+      if (!candidate.target.precedes_start) continue;
+      bool is_kept = candidate.partition != nullptr;
+      if (!is_kept && !has_nearest && !candidate.target.is_preparation) {
+        RS_ASSIGN_OR_RETURN(is_kept, has_files(candidate));
+      }
+      has_nearest |= is_kept;
+      if (!is_kept) dropped_names.push_back(std::exchange(candidate.target.name, ""));
+    }
+    std::erase_if(candidates_, [](const auto& candidate) { return candidate.target.name.empty(); });
+    if (!dropped_names.empty()) {
+      selection_.notices.push_back(fmt::format(
+          "partition_count={} up to {} precede the dataset's first partition, and are not sorted; "
+          "name one in --partition to add it",
+          dropped_names.size(), dropped_names[0]));
+    }
+    return {};
   }
 
   Status drop_unselected_candidates() {
@@ -186,12 +224,7 @@ class TargetSelector {
       if (is_kept) selected.push_back(std::move(candidate));
     }
     candidates_ = std::move(selected);
-    if (!earlier_names_.empty()) {
-      selection_.notices.push_back(fmt::format(
-          "partition_count={} up to {} precede the dataset's first partition, and are not sorted; "
-          "name one in --partition to add it",
-          earlier_names_.size(), earlier_names_.back()));
-    }
+    RS_RETURN_IF_ERROR(drop_earlier_candidates());
     for (const std::string& glob : options_.rebuilt_partitions) {
       if (std::ranges::none_of(candidates_, [&](const Candidate& candidate) {
             return candidate.partition != nullptr && matches_any({glob}, candidate);
@@ -206,7 +239,9 @@ class TargetSelector {
   void assign_primary() {
     const auto primary =
         std::find_if(candidates_.rbegin(), candidates_.rend(), [&](const Candidate& candidate) {
-          return options_.night ? candidate.key == night_key_ : !candidate.target.is_preparation;
+          return options_.night
+                     ? candidate.key == night_key_
+                     : !candidate.target.is_preparation && !candidate.target.precedes_start;
         });
     if (primary != candidates_.rend()) primary->target.is_primary = true;
   }
@@ -300,7 +335,6 @@ class TargetSelector {
   std::string undated_list_file_;
   std::string first_key_;
   std::string night_key_;
-  std::vector<std::string> earlier_names_;
   PartitionSelection selection_;
 };
 

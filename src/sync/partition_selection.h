@@ -28,6 +28,7 @@ struct PartitionTarget {
   std::vector<proto::Retraction> withdrawals;
   bool is_named = false;    // By --partition, --rebuild or the nightly command.
   bool is_primary = false;  // The night, or the newest: it takes the inputs without a placeholder.
+  bool precedes_start = false;  // It is reported as missed, and not sorted.
   bool is_preparation = false;
   bool rebuilds_deleted_outputs = false;
   bool replaces_changed_files = false;
@@ -41,7 +42,8 @@ struct PartitionSelection {
   std::vector<std::string> notices;
 };
 
-// Lists the directories that the templates lead to, but no partition's files.
+// Lists the directories that the templates lead to, and the files of those before the first
+// partition.
 Result<PartitionSelection> select_targets(const SyncOptions& options,
                                           const proto::DatasetSnapshot& snapshot);
 

@@ -1,6 +1,7 @@
 // Decides which pending entries of a partition a new listing ends.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/status.h"
@@ -14,5 +15,10 @@ namespace rangesort::sync {
 Result<std::vector<proto::PendingFile>> find_remaining_entries(const dataset::PartitionView& view,
                                                                const proto::JobRequest& request,
                                                                const PartitionListing& listing);
+
+// Gives each entry of a malformed file its readable_head: that of the partition's earlier entry for
+// its URL, or else the file's.
+Status add_readable_heads(const proto::Partition& partition, const proto::JobRequest& request,
+                          std::span<proto::PendingFile> entries);
 
 }  // namespace rangesort::sync

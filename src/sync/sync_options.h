@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sizes.h"
 #include "client/job_options.h"
 #include "proto/dataset.pb.h"
 
@@ -35,6 +36,7 @@ struct SyncOptions {
   std::optional<proto::IdentityScope> identity_scope;
   std::optional<int64_t> expected_interval_ms;
   std::optional<int64_t> retention_ms;
+  uint64_t verified_bytes = 256 * kMiB;  // Of earlier outputs; see check_outputs.
   bool is_dry_run = false;
 };
 

@@ -74,12 +74,13 @@ void set_pending_files(const proto::Partition& partition, proto::JobStatus& job)
   job.clear_omitted_files();
   for (const PendingFile& pending : partition.pending_files()) {
     const std::string& url = pending.file().url();
-    if (pending.is_acknowledged()) continue;
+    if (pending.is_acknowledged() || pending.reason() == PendingFile::DAMAGED) continue;
     if (pending.reason() == PendingFile::CHANGED) {
       job.add_changed_files(url);
     } else if (pending.reason() == PendingFile::VANISHED) {
       job.add_removed_sources(url);
-    } else if (pending.reason() == PendingFile::OMITTED) {
+    } else if (pending.reason() == PendingFile::OMITTED ||
+               pending.reason() == PendingFile::UNREPAIRED) {
       const auto bad_file = std::ranges::find(job.bad_files(), url, &proto::BadFile::url);
       proto::BadFile& file = *job.add_omitted_files();
       file.set_url(url);

@@ -216,4 +216,6 @@ def test_partition_that_expires_unsorted_gives_up_only_its_present_files(nights)
     nights.deliver_file("2027-03-02/late.dat")
     nights.run_sync(expected_status=4)
     assert nights.list_pending_urls() == [nights.get_file_url("2027-03-02/late.dat")]
+    nights.deliver_file("2027-03-02/good.dat")
+    assert "expired: file_count=2" in nights.run_sync(expected_status=4).stderr
     nights.check_expected_files()

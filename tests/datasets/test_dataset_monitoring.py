@@ -68,7 +68,7 @@ def test_only_a_new_partition_counts_as_the_expected_one(cluster):
 
 def test_page_names_the_partition_that_lacks_a_file(cluster):
     api, dataset, _ = sort_first_night(cluster)
-    dataset.deliver_file(f"{FIRST}/<b>cut.dat", cut_bytes=1)
+    records = dataset.deliver_file(f"{FIRST}/<b>cut.dat", cut_bytes=1)
     dataset.deliver_file(f"{SECOND}/a.dat")
     dataset.run_sync(expected_status=4)
     with start_browser() as page:
@@ -78,7 +78,7 @@ def test_page_names_the_partition_that_lacks_a_file(cluster):
         rows = [page.get_text(f"#partitions tr:nth-child({row})") for row in (2, 3)]
         assert [row.split()[:2] for row in rows] == [
             [f"{dataset.url}/{SECOND}", "complete"], [f"{dataset.url}/{FIRST}", "incomplete"]]
-        dataset.deliver_file(f"{FIRST}/<b>cut.dat")
+        dataset.deliver_file(f"{FIRST}/<b>cut.dat", records)
         dataset.run_sync()
         page.wait_for_text("#partitions tr:nth-child(3)", "1,000")
         assert page.count_elements("#dataset-alerts p, #partitions .incomplete") == 0

@@ -184,7 +184,7 @@ def test_published_output_is_not_read_before_its_commit(cluster):
 
 def test_warnings_are_the_pending_files_of_the_selected_version(history):
     dataset = history.dataset
-    dataset.deliver_file(f"{SECOND}/bad.dat", cut_bytes=1)
+    repaired = dataset.deliver_file(f"{SECOND}/bad.dat", cut_bytes=1)
     good = dataset.deliver_file(f"{SECOND}/good.dat")
     dataset.run_sync("--max-bad-files", 1, expected_status=4)
     pending_version = dataset.get_version()
@@ -193,7 +193,7 @@ def test_warnings_are_the_pending_files_of_the_selected_version(history):
     history.check_failure([dataset.url, "--strict"], 1, "bad.dat")
     assert dataset.check_records(history.parts[:3], "--partition", FIRST) == ""
 
-    repaired = dataset.deliver_file(f"{SECOND}/bad.dat")
+    dataset.deliver_file(f"{SECOND}/bad.dat", repaired)
     dataset.run_sync("--max-bad-files", 1)
     assert dataset.check_records([*history.parts, good, repaired]) == ""
     assert "bad.dat" in dataset.check_records([*history.parts, good], "--as-of", pending_version)
@@ -281,6 +281,7 @@ def test_damaged_log_fails_the_read(history, storage, damage):
     elif damage == "missing newest entries":
         for path in storage.list_files("sorted/_dataset/log")[version + 1:]:
             storage.delete_file(path)
+            storage.delete_file(path.replace("/log/", "/receipts/").removesuffix(".json"))
     else:
         storage.delete_file(path)
     cause = "the log ends at" if "newest" in damage else "log entry"

@@ -118,14 +118,14 @@ def test_merge_reports_what_the_log_has_pending(cluster):
     cluster.start(1)
     dataset = Dataset(cluster, "--max-bad-files", 1)
     parts = [dataset.deliver_file(f"{FIRST}/a.dat")]
-    dataset.deliver_file(f"{FIRST}/b.dat", cut_bytes=1)
+    repaired = dataset.deliver_file(f"{FIRST}/b.dat", cut_bytes=1)
     dataset.run_sync(expected_status=4)
     incomplete = create_merge(cluster, ["sorted"], "incomplete")
     assert "b.dat" in check_merge(cluster, incomplete, parts)
     assert [file["url"] for file in read_manifest(incomplete)["omitted_files"]] == [
         dataset.get_file_url(f"{FIRST}/b.dat")]
 
-    parts.append(dataset.deliver_file(f"{FIRST}/b.dat"))
+    parts.append(dataset.deliver_file(f"{FIRST}/b.dat", repaired))
     dataset.run_sync()
     assert "late-1 is left out" in check_merge(
         cluster, create_merge(cluster, [f"sorted/{FIRST}"], "first-output"), parts[:1])

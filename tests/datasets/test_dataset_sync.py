@@ -44,7 +44,8 @@ def check_sync_is_idle(dataset, *options, expected_status=0):
     if dataset.cluster.prefix:
         dataset.cluster.prefix = ()
         assert ".urls" in trace_path.read_text()
-        assert ".dat" not in trace_path.read_text()
+        assert [line for line in trace_path.read_text().splitlines()
+                if ".dat" in line and f"{dataset.url}/" not in line] == []
     assert dataset.get_version() == version
 
 
@@ -225,9 +226,10 @@ def test_partition_scope_sorts_equal_files_once_in_each_partition(dataset):
 def test_selects_partitions_by_name_and_from_the_first_one_on(dataset):
     parts = [dataset.deliver_file(f"{day}/a.dat") for day in (FIRST, SECOND, THIRD)]
     assert get_actions(dataset, "--partition", "*-02") == {SECOND: "sort"}
-    assert FIRST in dataset.run_sync("--through", SECOND).stderr
+    assert FIRST in dataset.run_sync("--through", SECOND, expected_status=4).stderr
     dataset.check_records(parts[1:2])
-    assert get_actions(dataset) == {SECOND: "none", THIRD: "sort"}
+    dataset.run_command("acknowledge", "--file", dataset.get_file_url(FIRST))
+    assert get_actions(dataset) == {FIRST: "none", SECOND: "none", THIRD: "sort"}
     assert get_actions(dataset, "--partition", FIRST) == {FIRST: "sort"}
     dataset.check_records(parts)
 

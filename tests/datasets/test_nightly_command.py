@@ -83,7 +83,8 @@ def test_repeat_reads_no_input_and_needs_no_worker(cluster, nights):
     nights.sort_new_files(f"{DAY}/a.dat")
     cluster.workers[0].kill()
     wait_until(lambda: cluster.list_workers()[0]["state"] == "lost", "the loss of the worker")
-    result = nights.run_sync("--timeout", "1s", environment={"RANGESORT_FAULTS": "input.read=eio"})
+    result = nights.run_sync("--timeout", "1s", "--verify-bytes", 0,
+                             environment={"RANGESORT_FAULTS": "input.read=eio"})
     assert "fault injected" not in result.stderr
 
 

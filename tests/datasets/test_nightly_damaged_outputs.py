@@ -3,6 +3,7 @@ other night."""
 
 import pytest
 
+from support.datasets import make_scans
 from support.namespace import Namespace
 from support.nights import DAYS, Nights
 from support.outputs import damage_range
@@ -37,7 +38,9 @@ def test_damaged_output_is_reported_and_can_be_sorted_again(nights, name, damage
     else:
         url = damage_range(nights.make_nightly_job(name).replace(
             records=nights.expected_files[f"{DAY}/a.dat"]), 0, damage)
-    sort_next_night_with_copy(nights, 0)  # It opens no output of another night.
+    # No read needs the input list.
+    result = sort_next_night_with_copy(nights, 0 if damage == "_inputs" else 1)
+    assert damage == "_inputs" or url in result.stderr
     result = nights.cluster.run_command("verify", nights.url, expected_status=1)
     assert url in result.stderr + result.stdout.decode()
     nights.delete_output(name)
@@ -119,8 +122,38 @@ def test_log_that_lost_its_newest_entries_is_not_read_silently(nights):
     nights.sort_new_files(f"{NEXT_DAY}/a.dat")
     for path in nights.storage.list_files("sorted/_dataset/log")[version + 1:]:
         nights.storage.delete_file(path)
+        nights.storage.delete_file(path.replace("/log/", "/receipts/").removesuffix(".json"))
     assert NEXT_DAY in nights.run_read("--strict", expected_status=1).stderr
     assert NEXT_DAY in nights.run_nightly(NEXT_DAY, expected_status=1).stderr
+
+
+@pytest.mark.all_storages
+def test_log_that_lost_an_entry_without_an_output_is_not_read_silently(nights):
+    nights.run_command("expire", "--partition", DAY)
+    path = nights.storage.list_files("sorted/_dataset/log")[-1]
+    content = nights.storage.read_file(path)
+    nights.storage.delete_file(path)
+    for result in (nights.run_read(expected_status=1), nights.run_sync(expected_status=1)):
+        assert nights.storage.get_url(path) in result.stderr
+    nights.storage.write_file(path, content)
+    nights.run_sync()
+
+
+def test_damage_in_a_verified_share_is_reported_until_it_is_repaired(nights):
+    nights.deliver_file(f"{NEXT_DAY}/a.dat", make_scans(700_000))
+    nights.run_sync()
+    path = nights.storage.root / nights.storage.list_files(f"sorted/{NEXT_DAY}")[-1]
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    nights.run_sync("--verify-bytes", 0)
+    # Each command reads the last slice with a probability of 4%, so all miss it with one of 1e-11.
+    assert any(nights.run_sync("--verify-bytes", 1, expected_status=None).returncode == 1
+               for _ in range(600))
+    assert str(path) in nights.run_sync("--verify-bytes", 0, expected_status=1).stderr
+    assert nights.list_pending_urls() == [NEXT_DAY]
+    path.write_bytes(content)
+    nights.run_sync("--verify-bytes", 0)
+    assert nights.list_pending_urls() == []
 
 
 def test_host_that_loses_the_dataset_during_the_job_reports_an_unknown_outcome(cluster):

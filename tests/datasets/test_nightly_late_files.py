@@ -232,11 +232,26 @@ def test_unfinished_night_delays_no_other_dataset_and_each_command_obeys_its_tim
     assert f"{datasets[1].url}/{DAY}" in [job["output"] for job in datasets[1].list_jobs()]
 
 
-def test_night_before_the_first_is_sorted_only_if_it_is_named(nights):
-    earlier = nights.deliver_file(f"{DAYS[0]}/a.dat")
-    nights.add_files(f"{DAYS[1]}/a.dat")
-    assert "precede the dataset's first partition" in nights.run_nightly(DAYS[1]).stderr
-    nights.check_complete()
-    nights.run_sync("--partition", DAYS[0])
-    nights.expected_files[f"{DAYS[0]}/a.dat"] = earlier
+@pytest.mark.all_storages
+@pytest.mark.parametrize("decision", ["sort", "expire", "acknowledge"])
+def test_nearest_night_before_the_first_is_missed_until_the_operator_decides(nights, decision):
+    earlier_files = {f"{day}/a.dat": nights.deliver_file(f"{day}/a.dat") for day in DAYS[:2]}
+    nights.storage.write_file(nights.get_file_path(f"{DAYS[2]}/.keep"), b"")
+    nights.add_files(f"{DAYS[3]}/a.dat")
+    nights.run_nightly(DAYS[3], expected_status=4)
+    nights.run_sync(expected_status=4)
+    assert nights.list_pending_urls() == [nights.get_file_url(DAYS[1])]
+    assert nights.list_outputs() == [DAYS[3]]
+    nights.run_read("--strict", expected_status=1)
+    if decision == "sort":
+        nights.run_nightly(DAYS[1], expected_status=4)
+        assert nights.list_pending_urls() == [nights.get_file_url(DAYS[0])]
+        nights.run_sync("--partition", DAYS[0])
+        nights.expected_files = {**earlier_files, **nights.expected_files}
+    elif decision == "expire":
+        nights.run_command("expire", "--partition", DAYS[1])
+    else:
+        nights.run_command("acknowledge", "--file", nights.get_file_url(DAYS[1]))
+    nights.run_nightly(DAYS[3])
+    nights.run_sync()
     nights.check_complete()

@@ -36,7 +36,7 @@ def test_file_that_a_night_excluded_stays_excluded(nights, case):
         nights.write_config('exclude = ["replay.dat"]\n')
         options = ()
     elif case in ("beside_a_bad_file", "refused_repeat"):
-        nights.deliver_file(f"{DAY}/b.dat.part")
+        uploaded = nights.deliver_file(f"{DAY}/b.dat.part")
         expected_status = 4
     elif case == "rebuild":
         nights.delete_output(DAY)
@@ -49,7 +49,8 @@ def test_file_that_a_night_excluded_stays_excluded(nights, case):
     if expected_status:
         nights.delete_file(f"{DAY}/b.dat.part")
     for name in ("b.dat", "c.dat"):
-        nights.add_files(f"{DAY}/{name}")
+        nights.expected_files[f"{DAY}/{name}"] = nights.deliver_file(
+            f"{DAY}/{name}", uploaded if expected_status and name == "b.dat" else None)
         sort_next_night(nights)
 
 

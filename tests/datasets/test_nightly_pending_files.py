@@ -230,3 +230,40 @@ def test_no_job_counts_as_prepared_after_a_night_without_files(cluster, api):
     nights.run_nightly(DAY, "--prepare")
     nights.run_nightly(DAY, expected_status=2)
     assert sum_metric(api, "rangesort_job_prepared") == 0
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("name", ["b.dat", "b.dat.gz", "b.dat.zst"])
+@pytest.mark.parametrize("replacement", ["other", "copy", "empty"])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_file_without_the_records_of_a_cut_one_is_no_repair(nights, name, replacement, is_late):
+    sorted_records = nights.deliver_file(f"{DAY}/a.dat")
+    if is_late:
+        nights.run_sync()
+    path = f"{DAY}/{name}"
+    intended = nights.deliver_file(path, make_scans(3000), cut_bytes=10)
+    nights.run_sync("--max-bad-files", 1, expected_status=4)
+    other = nights.deliver_file(path, {"other": None, "copy": sorted_records,
+                                       "empty": intended[:0]}[replacement])
+    for _ in range(2):
+        assert "unrepaired" in nights.run_sync(expected_status=4).stderr
+    assert name in nights.check_records([sorted_records] + [other] * (replacement == "other"))
+    nights.deliver_file(path, intended)
+    nights.run_sync("--changed-files", "replace")
+    assert nights.check_records([sorted_records, intended]) == ""
+
+
+@pytest.mark.parametrize("readable_count, record_count", [(0, 501), (1, 501), (500, 501), (9, 10)])
+def test_completed_copy_is_a_repair_only_if_the_cut_file_had_one_of_its_records(
+        nights, readable_count, record_count):
+    records = nights.deliver_file(f"{DAY}/a.dat", make_scans(record_count))
+    nights.run_sync()
+    path = f"{DAY}/b.dat"
+    nights.deliver_file(path, records[:readable_count + 1], cut_bytes=1)
+    nights.run_sync(expected_status=4)
+    nights.deliver_file(path, records)
+    if readable_count == 0:
+        assert "copy of a sorted one" in nights.run_sync(expected_status=4).stderr
+        nights.run_command("acknowledge", "--file", nights.get_file_url(path))
+    nights.run_sync()
+    assert nights.check_records([records]) == ""

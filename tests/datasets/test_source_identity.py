@@ -287,7 +287,8 @@ def test_reordered_copy_is_read_once_and_leaves_no_output_or_failure(cluster, da
     cluster.workers[0].restart("input.read=sleep:0")
     read_counts = []
     for _ in range(2):
-        assert dataset.start_sync(faults="input.read=sleep:0").wait_for_exit() == 0
+        sync = dataset.start_sync("--verify-bytes", 0, faults="input.read=sleep:0")
+        assert sync.wait_for_exit() == 0
         read_counts.append(cluster.count_faults("input.read"))
     assert read_counts[1] == read_counts[0] > 0
     assert "failed" not in [job["state"] for job in cluster.run_client("status")["jobs"]]

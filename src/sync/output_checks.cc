@@ -1,0 +1,203 @@
+#include "sync/output_checks.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/parallel.h"
+#include "base/random_number.h"
+#include "dataset/pending_changes.h"
+#include "dataset/snapshot.h"
+#include "output/record_stream.h"
+#include "storage/url.h"
+
+namespace rangesort::sync {
+namespace {
+
+using proto::PendingFile;
+
+// The unit of verification. A repeated check of damage reads this much.
+constexpr uint64_t kSliceBytes = 16 * kMiB;
+// Each output holds its manifest in memory, and may make kStorageConcurrency requests.
+constexpr size_t kOutputConcurrency = 4;
+
+struct CheckedOutput {
+  std::string partition_name;
+  proto::DatasetOutput entry;
+  std::optional<uint64_t> damaged_slice_index;
+  uint64_t size_bytes = 0;  // Of its records. 0 unless they may be verified.
+  Status status;
+};
+
+Status check_file_sizes(const std::string& url, const output::Manifest& manifest) {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+  // One listing replaces a request for each intact file.
+  const Result<std::vector<storage::FileInfo>> listing = storage->list_files(url);
+  RS_RETURN_IF_ERROR(keep_outage(listing.status()));
+  absl::flat_hash_map<std::string, uint64_t> sizes_by_url;
+  for (const storage::FileInfo& file : listing.value_or(std::vector<storage::FileInfo>())) {
+    sizes_by_url[file.url] = file.size_bytes;
+  }
+  const auto check_file = [&](const auto& file) {
+    const auto listed = sizes_by_url.find(storage::join_url(url, file.path));
+    if (listed != sizes_by_url.end() && listed->second == file.size_bytes) return Status();
+    return output::pin_listed_file(url, file.path, file.size_bytes).status();
+  };
+  for (const output::ManifestRange& range : manifest.ranges) RS_RETURN_IF_ERROR(check_file(range));
+  for (const output::ChecksumFile& file : manifest.checksum_files) {
+    RS_RETURN_IF_ERROR(check_file(file));
+  }
+  return {};
+}
+
+Status verify_slice(output::OutputFiles& files, uint64_t slice_index) {
+  const output::Manifest& manifest = files.get_manifest();
+  const uint64_t total_count = files.get_range_start(manifest.ranges.size());
+  const uint64_t count = divide_rounding_up(kSliceBytes, uint64_t{manifest.record_size});
+  const output::RecordInterval positions{std::min(total_count, slice_index * count),
+                                         std::min(total_count, (slice_index + 1) * count)};
+  if (positions.get_count() == 0) return {};
+  RS_RETURN_IF_ERROR(files.open_ranges(positions));
+  output::RecordStream stream(files, positions, kSliceBytes, /*checks_last_file=*/false);
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const output::RecordChunk chunk, stream.read_chunk());
+    if (chunk.records.empty()) return {};
+  }
+}
+
+Status check_metadata(const std::string& root_url, CheckedOutput& output) {
+  const std::string url = storage::join_url(root_url, output.entry.path());
+  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(url));
+  if (manifest.job_id != output.entry.job_id()) {
+    return make_path_error(StatusCode::kDataLoss, url,
+                           "output={} has job_id={}, but the dataset's log has job_id={}", url,
+                           manifest.job_id, output.entry.job_id());
+  }
+  RS_RETURN_IF_ERROR(check_file_sizes(url, manifest));
+  output::OutputFiles files(url, manifest);
+  if (output.damaged_slice_index) {
+    RS_RETURN_IF_ERROR(verify_slice(files, *output.damaged_slice_index));
+  }
+  output.damaged_slice_index.reset();
+  output.size_bytes = files.get_range_start(manifest.ranges.size()) * manifest.record_size;
+  return {};
+}
+
+// Verifies the slices that hold these bytes of the output's records.
+Status verify_bytes(const std::string& root_url, uint64_t offset_bytes, uint64_t size_bytes,
+                    const std::stop_token& stop_token, CheckedOutput& output) {
+  const std::string url = storage::join_url(root_url, output.entry.path());
+  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(url));
+  output::OutputFiles files(url, manifest);
+  for (uint64_t index = offset_bytes / kSliceBytes;
+       index * kSliceBytes < offset_bytes + size_bytes && !stop_token.stop_requested(); ++index) {
+    Status status = verify_slice(files, index);
+    if (absl::IsDataLoss(status)) output.damaged_slice_index = index;
+    RS_RETURN_IF_ERROR(status);
+  }
+  return {};
+}
+
+// The outputs form a ring, so that each byte is equally likely to be read.
+void verify_random_share(const std::string& root_url, uint64_t share_bytes,
+                         const std::stop_token& stop_token, std::span<CheckedOutput> outputs) {
+  uint64_t total_bytes = 0;
+  for (const CheckedOutput& output : outputs) total_bytes += output.size_bytes;
+  if (total_bytes == 0) return;
+  uint64_t skipped_bytes = share_bytes < total_bytes ? generate_random_number() % total_bytes : 0;
+  uint64_t remaining_bytes = std::min(share_bytes, total_bytes);
+  for (size_t index = 0; remaining_bytes > 0; index = (index + 1) % outputs.size()) {
+    CheckedOutput& output = outputs[index];
+    const uint64_t offset_bytes = std::min(skipped_bytes, output.size_bytes);
+    const uint64_t size_bytes = std::min(remaining_bytes, output.size_bytes - offset_bytes);
+    skipped_bytes -= offset_bytes;
+    remaining_bytes -= size_bytes;
+    if (size_bytes == 0 || !output.status.ok()) continue;
+    output.status = verify_bytes(root_url, offset_bytes, size_bytes, stop_token, output);
+  }
+}
+
+std::vector<CheckedOutput> list_outputs(const proto::DatasetSnapshot& snapshot,
+                                        const std::set<std::string>& partition_names) {
+  std::vector<CheckedOutput> outputs;
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    if (!partition_names.contains(partition.name())) continue;
+    for (const proto::DatasetOutput& entry : partition.outputs()) {
+      CheckedOutput& output = outputs.emplace_back(CheckedOutput{partition.name(), entry});
+      for (const PendingFile& pending : partition.pending_files()) {
+        if (pending.has_slice_index() && pending.file().url() == entry.path()) {
+          output.damaged_slice_index = pending.slice_index();
+        }
+      }
+    }
+  }
+  return outputs;
+}
+
+// Another writer may have retired an output, and deleted it, during its check.
+bool is_live(const proto::DatasetSnapshot& head, const CheckedOutput& output) {
+  const proto::DatasetOutput* const live = dataset::find_live_output(
+      *dataset::find_partition(head, output.partition_name), output.entry.path());
+  return live != nullptr && live->commit_version() == output.entry.commit_version();
+}
+
+dataset::Changes describe_damage(const proto::DatasetSnapshot& head,
+                                 std::span<const CheckedOutput> outputs) {
+  dataset::Changes changes;
+  for (const CheckedOutput& output : outputs) {
+    const bool is_damaged = absl::IsDataLoss(output.status);
+    if (!is_live(head, output) || (!is_damaged && !output.status.ok())) continue;
+    const proto::Partition& partition = *dataset::find_partition(head, output.partition_name);
+    std::vector<PendingFile> entries;
+    std::ranges::copy_if(partition.pending_files(), std::back_inserter(entries),
+                         [&](const PendingFile& pending) {
+                           return pending.reason() != PendingFile::DAMAGED ||
+                                  pending.file().url() != output.entry.path();
+                         });
+    if (is_damaged) {
+      PendingFile& entry = entries.emplace_back(dataset::make_pending_url(
+          output.entry.path(), PendingFile::DAMAGED, get_message(output.status)));
+      if (output.damaged_slice_index) entry.set_slice_index(*output.damaged_slice_index);
+    }
+    proto::PendingChange change = dataset::make_pending_change(partition, entries);
+    if (!dataset::is_empty_change(change)) {
+      *changes.emplace_back().mutable_pending() = std::move(change);
+    }
+  }
+  return changes;
+}
+
+}  // namespace
+
+Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
+                                                    const OutputCheckOptions& options,
+                                                    const std::stop_token& stop_token) {
+  const std::string& root_url = log.get_root_url();
+  std::vector<CheckedOutput> outputs = list_outputs(log.get_snapshot(), options.partition_names);
+  RS_RETURN_IF_ERROR(run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) {
+    CheckedOutput& output = outputs[index];
+    output.status = stop_token.stop_requested()
+                        ? absl::UnavailableError("the command was interrupted")
+                        : check_metadata(root_url, output);
+    if (options.verified_job_ids.contains(output.entry.job_id())) output.size_bytes = 0;
+    return Status();
+  }));
+  verify_random_share(root_url, options.verified_bytes, stop_token, outputs);
+  const bool has_damage = std::ranges::any_of(outputs, absl::IsDataLoss, &CheckedOutput::status);
+  if (has_damage) RS_RETURN_IF_ERROR(log.refresh());
+  if (options.records_damage && !describe_damage(log.get_snapshot(), outputs).empty()) {
+    RS_RETURN_IF_ERROR(log.append(
+        [&](const proto::DatasetSnapshot& head) { return describe_damage(head, outputs); }));
+  }
+  std::map<std::string, Status> errors;
+  for (const CheckedOutput& output : outputs) {
+    if ((absl::IsDataLoss(output.status) || absl::IsUnavailable(output.status)) &&
+        is_live(log.get_snapshot(), output)) {
+      errors.emplace(output.partition_name, output.status);
+    }
+  }
+  return errors;
+}
+
+}  // namespace rangesort::sync

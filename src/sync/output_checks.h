@@ -1,0 +1,31 @@
+// Finds damage in a dataset's live outputs, at a cost that does not depend on their bytes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <stop_token>
+#include <string>
+
+#include "base/status.h"
+#include "dataset/log.h"
+
+namespace rangesort::sync {
+
+struct OutputCheckOptions {
+  std::set<std::string> partition_names;
+  uint64_t verified_bytes =
+      0;  // About this many bytes of records are read, from a random position.
+  std::set<std::string> verified_job_ids;  // Their commits have just read their outputs.
+  bool records_damage = true;
+};
+
+// Checks the manifest, and the presence and size of the files, of each live output of the
+// partitions. Records damage as a pending entry, and checks that position again until it is intact
+// or its output is retired. Returns by partition the first damage or outage. Ignores a deleted
+// output, and one that this process may not read.
+Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
+                                                    const OutputCheckOptions& options,
+                                                    const std::stop_token& stop_token);
+
+}  // namespace rangesort::sync
