@@ -151,7 +151,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [28](bug-028-removed-source-is-not-listed.md) | A pattern that matches above the input hides `removed_sources` | fixed |
 | [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | fixed |
 | [30](bug-030-archived-second-input.md) | With two inputs, archiving one hides the late files of the other | fixed |
-| [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | partly fixed |
+| [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | requirement |
 | [32](bug-032-correction-with-equal-time.md) | A correction that keeps size and modification time counts as sorted | fixed |
 | [33](bug-033-late-output-stat-error.md) | A late output whose `stat` fails is ignored | fixed |
 | [34](bug-034-reused-inode.md) | A new file that reuses a sorted file's inode is not reported as late | fixed |
@@ -334,13 +334,15 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [211](bug-211-exhausted-disk-is-not-avoided.md) | A scratch disk that gives ENOSPC while it reports free bytes is never avoided | fixed |
 | [212](bug-212-refused-read-makes-copy-late.md) | One refused read of a skipped copy at the commit gives a permanent warning | fixed |
 | [230](bug-230-correction-in-two-versions.md) | A correction across two partitions takes two versions | open |
-| [231](bug-231-night-before-the-first.md) | A first night whose command recorded nothing is not sorted by later nights | open |
+| [231](bug-231-night-before-the-first.md) | A first night whose command recorded nothing is not sorted by later nights | fixed |
 | [232](bug-232-renamed-and-replaced.md) | A file that is renamed and replaced between two syncs counts as new | requirement |
-| [260](bug-260-move-is-not-recognized.md) | A corrected file of a moved input is sorted beside its old content | open |
-| [261](bug-261-stale-file-keeps-corrected-content.md) | A stale file in the former input keeps corrected content | open |
-| [262](bug-262-second-input-counts-as-a-move.md) | A second input directory replaces the files of the first | open |
-| [263](bug-263-withdrawal-of-a-former-url.md) | The withdrawal of a moved and corrected file's former URL removes nothing | open |
-| [264](bug-264-correction-with-another-compression.md) | A correction with another compression suffix is sorted beside the old content | open |
+| [260](bug-260-move-is-not-recognized.md) | A corrected file of a moved input is sorted beside its old content | fixed |
+| [261](bug-261-stale-file-keeps-corrected-content.md) | A stale file in the former input keeps corrected content | fixed |
+| [262](bug-262-second-input-counts-as-a-move.md) | A second input directory replaces the files of the first | fixed |
+| [263](bug-263-withdrawal-of-a-former-url.md) | The withdrawal of a moved and corrected file's former URL removes nothing | fixed |
+| [264](bug-264-correction-with-another-compression.md) | A correction with another compression suffix is sorted beside the old content | fixed |
+| [340](bug-340-discarded-file-is-rewritten.md) | A file that an expiry gave up is ignored after it is rewritten | fixed |
+| [341](bug-341-lost-entry-without-output.md) | The loss of the newest log entries is silent if they published nothing | fixed |
 | [350](bug-350-checksum-file-beside-a-glob.md) | A checksum file of another name beside a glob is not applied | fixed |
 | [351](bug-351-hidden-data-with-a-suffix.md) | A hidden data file with the suffix of a description or a backup is skipped | fixed |
 | [352](bug-352-remote-path-becomes-a-directory.md) | A remote path such as `host:out` becomes a local directory | fixed |

@@ -32,4 +32,12 @@ One requirement remains. If a migration names both directories when a partition 
 | A URL with a row needs no comparison by name. Its row was withdrawn, and the live content was under another extension. | Only a row with live records counts. |
 | A file that equals one of several files with its name is that one. It was another depot's correction. | The equal file's directory must be one that the command no longer names, and the command must have the other contents too. |
 
+A model tester's 41 user scenarios found three more:
+
+| Scenario | Rule now |
+|---|---|
+| After a declared move, a command that named both directories started a night, and made them separate for it. | The settings list the moves, which take precedence. |
+| `gzip -k`, a sync, and a correction of one of the two kept both contents. | That is ambiguous while the other is listed and differs. |
+| A symbolic link at the old path made each late file "named twice". | A recorded input that resolves to another input is not listed. |
+
 Twice, the oracle was wrong: a depot had archived a file, and its undeclared former directory still listed it. That file keeps its content alive, as any listed copy does. The sequences now archive a depot's former directories too.

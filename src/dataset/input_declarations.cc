@@ -92,6 +92,19 @@ class InputMover {
     for (proto::SeparateInputs& inputs : *settings.mutable_separate_inputs()) {
       move_urls(move_, *inputs.mutable_urls());
     }
+    std::map<std::string, std::string> new_urls_by_old;
+    for (const proto::InputMove& move : settings.moved_inputs()) {
+      new_urls_by_old[move.old_url()] =
+          find_moved_url(move_, move.new_url()).value_or(move.new_url());
+    }
+    new_urls_by_old[move_.old_url()] = move_.new_url();
+    new_urls_by_old.erase(move_.new_url());
+    settings.clear_moved_inputs();
+    for (const auto& [old_url, new_url] : new_urls_by_old) {
+      proto::InputMove& move = *settings.add_moved_inputs();
+      move.set_old_url(old_url);
+      move.set_new_url(new_url);
+    }
     if (settings.SerializeAsString() == head_.settings().SerializeAsString()) return;
     *changes.emplace(changes.begin())->mutable_configure() = std::move(settings);
   }

@@ -45,6 +45,11 @@ InputDirectories::InputDirectories(const PartitionView& view, const proto::JobRe
       positions_.emplace(input::get_root_url(url), positions_.size());
     }
   }
+  const size_t input_count = positions_.size();
+  for (auto& [url, position] : positions_) {
+    const auto is_input = [&](const std::string& new_url) { return positions_.contains(new_url); };
+    if (!is_former_input(view.snapshot.settings(), url, is_input)) position += input_count;
+  }
   Positions original_positions;
   add_positions(view.partition.original_input_urls(), original_positions);
   has_only_original_inputs_ =
@@ -63,7 +68,7 @@ std::string_view InputDirectories::get_directory(std::string_view url) const {
 
 size_t InputDirectories::get_position(std::string_view directory_url) const {
   const auto entry = positions_.find(directory_url);
-  return entry == positions_.end() ? positions_.size() : entry->second;
+  return entry == positions_.end() ? SIZE_MAX : entry->second;
 }
 
 bool InputDirectories::may_be_copies(std::string_view left_url, std::string_view right_url) {
@@ -141,6 +146,14 @@ std::optional<std::string> find_moved_url(const proto::InputMove& move, std::str
   if (url == move.old_url()) return move.new_url();
   return storage::join_url(move.new_url(),
                            url.substr(url.find('/', move.old_url().size() - 1) + 1));
+}
+
+bool is_former_input(const proto::DatasetSettings& settings, std::string_view url,
+                     absl::FunctionRef<bool(const std::string&)> is_input) {
+  return std::ranges::any_of(settings.moved_inputs(), [&](const proto::InputMove& move) {
+    const std::optional<std::string> new_url = find_moved_url(move, url);
+    return new_url && is_input(*new_url);
+  });
 }
 
 void move_urls(const proto::InputMove& move,

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
@@ -25,7 +26,8 @@ class InputDirectories {
   // Returns the nearest input directory above `url`, or else its parent, as a prefix of `url`.
   std::string_view get_directory(std::string_view url) const;
 
-  // Returns the position of `directory_url` among the inputs, in the order of their first use.
+  // Returns the position of `directory_url` among the inputs, in the order of their first use,
+  // but those that have moved come first.
   size_t get_position(std::string_view directory_url) const;
 
   // Whether the partition has started with all of its inputs, so that any two are separate.
@@ -54,6 +56,10 @@ std::string describe_declarations(const PartitionView& view, std::string_view ol
 
 // Returns where `move` takes `url`, if it does.
 std::optional<std::string> find_moved_url(const proto::InputMove& move, std::string_view url);
+
+// Returns whether a declared move has taken `url` to one for which `is_input` holds.
+bool is_former_input(const proto::DatasetSettings& settings, std::string_view url,
+                     absl::FunctionRef<bool(const std::string&)> is_input);
 
 // Replaces each of `urls` that `move` takes, and leaves them distinct and in bytewise order.
 void move_urls(const proto::InputMove& move, google::protobuf::RepeatedPtrField<std::string>& urls);

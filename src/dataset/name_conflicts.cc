@@ -62,8 +62,7 @@ class ConflictFinder {
         new_files.push_back(&facts);
       }
     }
-    if (directories_.has_only_original_inputs()) return {};
-    compare_new_files(new_files);
+    if (!directories_.has_only_original_inputs()) compare_new_files(new_files);
     compare_changed_files(changed_files);
     return {};
   }
@@ -169,24 +168,38 @@ class ConflictFinder {
     }
   }
 
-  // A copy keeps the old content of a corrected file, unless a migration has left it behind.
+  // A copy keeps the old content of a corrected file, unless a migration or a compression has
+  // left it behind.
   void compare_changed_files(std::span<FileFacts* const> files) {
     if (files.empty()) return;
     absl::flat_hash_map<SourceKey, std::vector<std::string_view>> urls_by_source;
     for (const auto& [url, source] : sources_by_url_) urls_by_source[source].push_back(url);
+    absl::flat_hash_map<std::string_view, const proto::SourceFile*> contents_by_url;
     for (const FileFacts& facts : result_.files) {
       if (facts.is_moved) continue;
+      contents_by_url[facts.file->url()] = facts.file;
       for (const KnownSource* const source : facts.equal_sources) {
         urls_by_source[get_source_key(source->id)].push_back(facts.file->url());
       }
     }
     for (FileFacts* const facts : files) {
       const std::string_view directory_url = directories_.get_directory(facts->file->url());
-      const auto& urls = urls_by_source[get_source_key(facts->previous->id)];
-      const auto other = std::ranges::find_if(urls, [&](std::string_view url) {
-        return directories_.may_be_copies(directories_.get_directory(url), directory_url);
-      });
-      if (other != urls.end()) set_ambiguity(*facts, *other, "this file's old content");
+      const std::string& own_url = facts->file->url();
+      for (const std::string_view url : urls_by_source[get_source_key(facts->previous->id)]) {
+        bool is_ambiguous =
+            directories_.may_be_copies(directories_.get_directory(url), directory_url);
+        if (url != own_url &&
+            remove_compression_extension(url) == remove_compression_extension(own_url)) {
+          const auto content = contents_by_url.find(url);
+          is_ambiguous = content == contents_by_url.end() ||
+                         provenance::compare_sources(*content->second, *facts->file) !=
+                             provenance::Relation::kEqual;
+          if (options_.is_url_absent(url)) result_.renamed_urls.emplace(url, own_url);
+        }
+        if (!is_ambiguous) continue;
+        set_ambiguity(*facts, url, "this file's old content");
+        break;
+      }
     }
   }
 

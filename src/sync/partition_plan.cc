@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "dataset/claim_builder.h"
 #include "dataset/input_declarations.h"
+#include "dataset/input_directories.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
@@ -340,9 +341,13 @@ class PartitionPlanner {
     transaction.set_series(target_.series);
     transaction.set_has_own_sources(target_.has_own_sources);
     *transaction.mutable_request() = plan_.options;
-    if (partition_.tables().empty() && target_.named_input_urls.size() > 1) {
-      transaction.mutable_original_input_urls()->Add(target_.named_input_urls.begin(),
-                                                     target_.named_input_urls.end());
+    const std::set<std::string>& named_urls = target_.named_input_urls;
+    if (partition_.tables().empty() && named_urls.size() > 1) {
+      const auto is_named = [&](const std::string& url) { return named_urls.contains(url); };
+      for (const std::string& url : named_urls) {
+        if (dataset::is_former_input(view_.snapshot.settings(), url, is_named)) continue;
+        transaction.add_original_input_urls(url);
+      }
     }
     if (target_.replaces_changed_files) transaction.set_replaces_changed_files(true);
     set_job_request(transaction.output_path());

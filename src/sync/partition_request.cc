@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "input/file_names.h"
+#include "storage/url.h"
 
 namespace rangesort::sync {
 namespace {
@@ -25,6 +26,18 @@ void erase_strings(Strings& values, const auto& is_erased) {
 void erase_values(Strings& values, std::span<const std::string> erased) {
   const absl::flat_hash_set<std::string_view> erased_values(erased.begin(), erased.end());
   erase_strings(values, [&](const std::string& value) { return erased_values.contains(value); });
+}
+
+// A move may leave a symbolic link, through which a recorded input has the files of another.
+void erase_linked_inputs(const Strings& given_urls, Strings& urls) {
+  if (urls.size() < 2) return;
+  const absl::flat_hash_set<std::string> all_urls(urls.begin(), urls.end());
+  const absl::flat_hash_set<std::string_view> resolved_urls(given_urls.begin(), given_urls.end());
+  erase_strings(urls, [&](const std::string& url) {
+    const std::string target =
+        resolved_urls.contains(url) ? url : storage::normalize_url(url).value_or(url);
+    return target != url && all_urls.contains(target);
+  });
 }
 
 // A prefix tells the files with a header from those without, which the recorded options could not.
@@ -102,6 +115,8 @@ proto::JobRequest make_listing_request(const PartitionTarget& target,
   const proto::JobRequest& given = target.request;
   proto::JobRequest request = merged;
   erase_values(*request.mutable_input_urls(), target.foreign_input_urls);
+  erase_linked_inputs(target.is_only_withdrawal ? Strings() : given.input_urls(),
+                      *request.mutable_input_urls());
   request.set_deadline_unix_ms(given.deadline_unix_ms());
   request.set_priority(given.priority());
   request.set_trusts_upload_checksums(given.trusts_upload_checksums());

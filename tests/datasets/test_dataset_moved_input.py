@@ -157,15 +157,49 @@ def test_former_directory_takes_late_files_but_no_correction(former, migrated):
     assert former.check_records([parts[1], corrected]) == ""
 
 
-def test_move_may_leave_a_symbolic_link(former, migrated):
+@pytest.mark.parametrize("is_declared_first", [False, True])
+def test_move_may_leave_a_symbolic_link(former, migrated, is_declared_first):
     kept, _ = sort_files(former, f"{FIRST}/a.dat", f"{FIRST}/b.dat")
     path = former.storage.root / former.input_directory
     path.symlink_to(path.rename(former.storage.root / migrated.input_directory))
+    if is_declared_first:
+        former.declare_move(migrated)
+    parts = [former.deliver_file(f"{FIRST}/{name}.dat") for name in "bc"]
+    if not is_declared_first:
+        run_printed_command(former, former.run_sync(expected_status=4), "move-input")
+        parts.reverse()
     former.run_sync()
-    corrected = former.deliver_file(f"{FIRST}/b.dat")
-    run_printed_command(former, former.run_sync(expected_status=4), "move-input")
+    assert former.check_records([kept, *parts]) == ""
+    migrated.withdraw_file(f"{FIRST}/a.dat")
+    former.check_records(parts)
+
+
+def test_partition_that_starts_with_both_directories_of_a_declared_move_has_no_two_depots(
+        former, migrated):
+    parts = sort_files(former, f"{FIRST}/a.dat")
+    former.declare_move(migrated)
+    former.deliver_file(f"{SECOND}/a.dat")
+    parts.append(migrated.deliver_file(f"{SECOND}/a.dat"))
+    result = migrated.run_sync(*get_input_option(former), expected_status=4)
+    run_printed_command(former, result, "move-input")
+    migrated.run_sync(*get_input_option(former))
+    assert former.check_records(parts) == ""
+
+
+@pytest.mark.parametrize("remedy", ["remove", "correct"])
+def test_stale_copy_with_another_compression_keeps_no_corrected_content(former, remedy):
+    [original] = sort_files(former, f"{FIRST}/a.dat")
+    former.deliver_file(f"{FIRST}/a.dat.gz", original)
     former.run_sync()
-    assert former.check_records([kept, corrected]) == ""
+    corrected = former.deliver_file(f"{FIRST}/a.dat.gz")
+    former.run_sync(expected_status=4)
+    former.check_records([original])
+    if remedy == "remove":
+        former.delete_file(f"{FIRST}/a.dat")
+    else:
+        former.deliver_file(f"{FIRST}/a.dat", corrected)
+    former.run_sync()
+    assert former.check_records([corrected]) == ""
 
 
 def test_bad_file_is_repaired_under_its_new_url(former, migrated):
