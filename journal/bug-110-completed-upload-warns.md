@@ -41,4 +41,4 @@ Verdict: no default decides every case, so the manual's requirement of a checksu
 
 ## The safer default
 
-A sync now records the hashes of a malformed file's first 16 records. A good file under its name is a repair if most of them match, if it has the same version (so the options were wrong), or if a checksum file confirms it. Without a readable record, any file is a repair but an alias. Any other file is sorted, and the entry stays as `unrepaired`. The cost is an acknowledgement for a repair that changes the first records. See `test_file_without_the_records_of_a_cut_one_is_no_repair`.
+A sync now records the hashes of a malformed file's first 16 records, aligned with its start and with its end, since a repair may remove a stray header. A good file under its name is a repair if most of them match, if it has the same version (so the options were wrong), or if a checksum file confirms it. Without a readable record, any file is a repair but an alias. Any other file is sorted, and the entry stays as `unrepaired`. The cost is an acknowledgement for a repair that changes the first records. See `test_file_without_the_records_of_a_cut_one_is_no_repair`.
