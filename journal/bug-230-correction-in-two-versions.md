@@ -18,6 +18,12 @@ A transaction belongs to one partition.
 
 Every read still returns one committed version, and each partition changes atomically. The copy is pending in between, so a read that includes night 2 warns, and `--strict` fails. The other order would have both contents, without a pending file to report. One version needs a commit of two outputs, which the commit protocol does not have. A retraction that is only a log entry would remove the need.
 
+## Is it a wrong answer?
+
+No, by a second model's judgement. No version has a record twice or one that no file had, the old records leave by the declared correction, and the lack of the new ones is reported like any pending file. Exit status 0 follows both versions. But the correction is not atomic, so the bug stays open.
+
+No small rule closes it. A retraction in the log alone needs readers that can leave out one source's records, and outputs do not say which source a record has. Moving the old content to the copy's partition first is itself a change of two outputs.
+
 ## Tests
 
 `test_correction_of_a_last_copy_in_another_partition_takes_one_version` is an expected failure. It also checks that each such version is refused by `--strict`.
