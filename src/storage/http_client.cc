@@ -117,7 +117,7 @@ class ResponseReader {
     std::copy_n(static_cast<const char*>(input_.data().data()), offset, buffer.data());
     input_.consume(offset);
     while (offset < buffer.size()) {
-      RS_ASSIGN_OR_RETURN(const size_t size_bytes, stream_.read_some(buffer.subspan(offset)));
+      RS_ASSIGN_OR_RETURN(const size_t size_bytes, stream_.read_large_part(buffer.subspan(offset)));
       if (size_bytes == 0) return make_truncation_error();
       offset += size_bytes;
     }

@@ -7,6 +7,17 @@
 #include "net/socket.h"
 
 namespace rangesort::storage {
+namespace {
+
+constexpr size_t kLargePartBytes = size_t{256} * 1024;
+// A slower server is read as its bytes arrive, so that its progress is seen.
+constexpr std::chrono::milliseconds kLargePartTimeout{20};
+
+void set_min_readable_bytes(int socket, int size_bytes) {
+  ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &size_bytes, sizeof size_bytes);
+}
+
+}  // namespace
 
 Status HttpStream::complete_handshake() {
   if (has_completed_handshake_) return {};
@@ -17,23 +28,43 @@ Status HttpStream::complete_handshake() {
                     get_message(status));
 }
 
-Status HttpStream::write_fully(std::string_view data) {
+Status HttpStream::write_fully(std::string_view data, bool has_more) {
   while (!data.empty()) {
     RS_ASSIGN_OR_RETURN(const size_t size_bytes,
-                        stream_->write_some(std::as_bytes(std::span(data)), /*has_more=*/false));
+                        stream_->write_some(std::as_bytes(std::span(data)), has_more));
     data.remove_prefix(size_bytes);
     if (!data.empty()) RS_RETURN_IF_ERROR(wait_for_event(POLLOUT));
   }
   return {};
 }
 
+// Returns nothing if no byte has arrived.
+Result<std::optional<size_t>> HttpStream::try_read(std::span<char> buffer) {
+  const Result<size_t> size_bytes = stream_->read_some(std::as_writable_bytes(buffer));
+  if (!size_bytes.ok() && net::is_end_of_stream(size_bytes.status())) return 0;
+  RS_RETURN_IF_ERROR(size_bytes.status());
+  return *size_bytes > 0 ? std::optional(*size_bytes) : std::nullopt;
+}
+
 Result<size_t> HttpStream::read_some(std::span<char> buffer) {
   while (true) {
-    Result<size_t> size_bytes = stream_->read_some(std::as_writable_bytes(buffer));
-    if (!size_bytes.ok() && net::is_end_of_stream(size_bytes.status())) return 0;
-    if (!size_bytes.ok() || *size_bytes > 0) return size_bytes;
+    RS_ASSIGN_OR_RETURN(const std::optional<size_t> size_bytes, try_read(buffer));
+    if (size_bytes) return *size_bytes;
     RS_RETURN_IF_ERROR(wait_for_event(POLLIN));
   }
+}
+
+Result<size_t> HttpStream::read_large_part(std::span<char> buffer) {
+  RS_ASSIGN_OR_RETURN(const std::optional<size_t> size_bytes, try_read(buffer));
+  if (size_bytes) return *size_bytes;
+  // TLS may already hold a part of the next bytes.
+  if (buffer.size() >= 2 * kLargePartBytes) {
+    const int socket = stream_->get_socket();
+    set_min_readable_bytes(socket, kLargePartBytes);
+    net::wait_for_socket(socket, POLLIN, std::chrono::steady_clock::now() + kLargePartTimeout);
+    set_min_readable_bytes(socket, 1);
+  }
+  return read_some(buffer);
 }
 
 bool HttpStream::is_readable() const {

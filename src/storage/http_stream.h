@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -27,10 +28,15 @@ class HttpStream {
   // Precedes the transfers. Does nothing after its first success.
   Status complete_handshake();
 
-  Status write_fully(std::string_view data);
+  // With `has_more`, the end of `data` may wait for the next call.
+  Status write_fully(std::string_view data, bool has_more = false);
 
   // Returns 0 at the end of the stream.
   Result<size_t> read_some(std::span<char> buffer);
+
+  // As read_some, if the server has yet to send enough for all of `buffer`. It waits for a large
+  // part of that, because a wakeup for each packet costs as much as copying it.
+  Result<size_t> read_large_part(std::span<char> buffer);
 
   // Returns whether the server has sent something or closed the connection.
   bool is_readable() const;
@@ -40,6 +46,7 @@ class HttpStream {
 
  private:
   Status wait_for_event(short event);
+  Result<std::optional<size_t>> try_read(std::span<char> buffer);
 
   std::unique_ptr<net::Stream> stream_;
   std::chrono::milliseconds timeout_{};

@@ -75,7 +75,8 @@ Status StreamedBody::write_chunks(HttpStream& stream, std::span<const std::byte>
   while (!content.empty()) {
     const uint64_t chunk_offset = sent_bytes_ % kChunkBytes;
     if (chunk_offset == 0) {
-      RS_RETURN_IF_ERROR(stream.write_fully(format_chunk_start(sent_bytes_, size_bytes_)));
+      RS_RETURN_IF_ERROR(stream.write_fully(format_chunk_start(sent_bytes_, size_bytes_),
+                                            /*has_more=*/true));
     }
     const size_t size_bytes = std::min(content.size(), kChunkBytes - chunk_offset);
     checksum_ = libdeflate_crc32(checksum_, content.data(), size_bytes);
