@@ -175,6 +175,8 @@ struct FailurePolicy {
   Duration output_retry_delay{500};
   // A publication that would start later than this after the commit's check needs a new check.
   Duration max_check_age = Seconds(2);
+  // The reads of ranges beside the last reduces are repeated if those last this much longer.
+  Duration max_early_read_age = Seconds(30);
   // More revocations of one range mean that workers and coordinator see different storage.
   size_t max_revocations_per_range = 3;
   // Input that changes under one submission more often than this is still being written.

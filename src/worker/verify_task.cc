@@ -20,7 +20,8 @@
 namespace rangesort::worker {
 namespace {
 
-// A larger request saves no time, and reports its progress later.
+// A larger request saves no time, and reports its progress later. Smaller ones are whole MiB too,
+// because a store reads and verifies whole blocks of that size.
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 
 // The store has accepted this object, so a refused request for its attributes is an outage.
@@ -40,9 +41,10 @@ Status verify_stored_bytes(storage::Storage& storage, const proto::InputFile& fi
                            std::span<std::byte> buffer, TaskContext& context) {
   output::BlockHasher hasher(block_bytes);
   context.set_remaining_bytes(file.size_bytes());
+  buffer = buffer.first(std::min(buffer.size() / kMiB * kMiB, kMaxReadBytes));
   for (uint64_t offset = 0; offset < file.size_bytes();) {
     const std::span<std::byte> part =
-        buffer.first(std::min({buffer.size(), kMaxReadBytes, file.size_bytes() - offset}));
+        buffer.first(std::min(buffer.size(), file.size_bytes() - offset));
     size_t hashed_bytes = 0;
     const auto hash_filled_bytes = [&](size_t filled_bytes) {
       if (filled_bytes <= hashed_bytes) return;  // The read has started over.

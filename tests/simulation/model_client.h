@@ -23,6 +23,7 @@ class ModelClient {
     std::shared_ptr<proto::InputOptions> input_options = std::make_shared<proto::InputOptions>();
     // Whether it excludes the files that an error names, and now and then any other.
     bool excludes_files = false;
+    bool trusts_upload_checksums = false;
   };
 
   ModelClient(World& world, Options options);

@@ -216,6 +216,10 @@ Status ModelStorage::prepare_directory(const std::string& directory_url) {
   return call_storage([&] { return world_.storage.prepare_directory(directory_url); });
 }
 
+Status ModelStorage::probe_upload_checksums(const std::string& /*staging_url*/) {
+  return call_storage([] { return Status(); });
+}
+
 Status ModelStorage::delete_file(const std::string& url) {
   return call_storage([&] { return world_.storage.delete_file(url); });
 }

@@ -36,6 +36,7 @@ class ModelStorage final : public storage::ObjectStorage {
       std::span<std::byte> buffer) override;
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
+  Status probe_upload_checksums(const std::string& staging_url) override;
   Status delete_file(const std::string& url) override;
   Result<std::optional<storage::FileInfo>> create_permit(const std::string& staging_url,
                                                          const std::string& publisher_id) override;

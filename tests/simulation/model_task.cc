@@ -265,6 +265,7 @@ Status ModelTask::run_reduce() {
   file.set_checksum(compute_checksum(output));
   file.set_url(task_.reduce().output_url());
   file.set_version(version);
+  file.set_stored_checksum(file.checksum());
   file.set_record_count(output.size());
   file.set_first_key(get_key(output.front()));
   file.set_last_key(get_key(output.back()));

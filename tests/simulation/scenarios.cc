@@ -66,12 +66,18 @@ ModelWorker& select_victim(World& world, Node node) {
   return *world.workers[node];
 }
 
-bool is_any_verification_running(const World& world) {
-  return std::ranges::any_of(world.workers, [](const auto& worker) {
-    return std::ranges::any_of(worker->get_tasks(), [](const ModelTask& task) {
-      return task.get_task().has_verify() && !task.is_aborted();
+bool is_any_task_running(const World& world, proto::TaskKind kind) {
+  return std::ranges::any_of(world.workers, [&](const auto& worker) {
+    return std::ranges::any_of(worker->get_tasks(), [&](const ModelTask& task) {
+      return task.get_task().attempt().kind() == kind && !task.is_aborted();
     });
   });
+}
+
+// A read beside the last reduces counts against the limit of the rest of the job.
+bool is_only_verifying(const World& world) {
+  return is_any_task_running(world, proto::VERIFY_TASK) &&
+         !is_any_task_running(world, proto::REDUCE_TASK);
 }
 
 // Allows 5% more than one read of the output takes at the speed of the store, or of the links of
@@ -481,7 +487,7 @@ void revoke_range_during_drain(World& world) {
   RS_CHECK(world.storage.delete_file(job->accepted_files().begin()->second.url()).ok());
   // The map gains no time from the read-back, which lies between the reduce phase and the commit.
   while (!world.has_commit_started) {
-    if (is_any_verification_running(world)) {
+    if (is_only_verifying(world)) {
       for (ModelWorker* worker : find_mappers(world)) worker->get_hardware().processor.stall_for(1);
     }
     world.loop.sleep_for(1);
@@ -503,6 +509,13 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = [](World&) {},
        .max_seconds = 7,
        .max_verification_seconds = 1},
+      {.name = "trusted-uploads",
+       .description = "The job of no-fault reads no range back",
+       .shape = make_shape(100, 200, 2),
+       .inject_faults = [](World&) {},
+       .max_seconds = 7,
+       .max_verification_seconds = 0,
+       .trusts_upload_checksums = true},
       {.name = "stalled-disks",
        .description = "All 16 scratch disks stall for 8 s in the reduce phase",
        .shape = make_shape(16, 32),
@@ -804,7 +817,9 @@ void run_scenario(World& world, const Scenario& scenario) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;
   const ModelClient& client = *world.clients.emplace_back(std::make_unique<ModelClient>(
-      world, ModelClient::Options{"/simulated/output", scenario.range_count}));
+      world, ModelClient::Options{.output_url = "/simulated/output",
+                                  .range_count = scenario.range_count,
+                                  .trusts_upload_checksums = scenario.trusts_upload_checksums}));
   bool has_injected_faults = false;
   loop.start_fiber(std::make_shared<Process>(), [&] {
     scenario.inject_faults(world);
@@ -816,7 +831,7 @@ void run_scenario(World& world, const Scenario& scenario) {
   loop.run_until(loop.get_time() + kTimeoutMs, [&] {
     if (is_verifying) verification_ms += loop.get_time() - last_event_ms;
     last_event_ms = loop.get_time();
-    is_verifying = is_any_verification_running(world);
+    is_verifying = is_only_verifying(world);
     return checker.has_violation() || client.has_succeeded() || world.has_job_failed;
   });
   const int64_t elapsed_ms = loop.get_time() - world.start_ms;

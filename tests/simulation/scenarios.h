@@ -14,11 +14,11 @@ struct Scenario {
   WorldShape shape;
   // Runs on a fiber from the start of the simulation.
   std::function<void(World&)> inject_faults;
-  // From the start until the client learns of success, except while a worker verifies a range.
+  // From the start until the client learns of success, except during the verification.
   // About 1.3 times what recovery takes today, which is far less than a cascade or a needless
   // timeout would add.
   int64_t max_seconds;
-  // Of the time in which a worker verifies a range. About 1.3 times what it takes today.
+  // Of the time in which a worker verifies a range and none reduces. About 1.3 times what it takes.
   int64_t max_verification_seconds = 0;
   // Besides one for each run of the faults' victims. Without it, at most 1% of the maps may rerun.
   std::optional<uint64_t> max_map_rerun_count;
@@ -28,6 +28,7 @@ struct Scenario {
   // Required with excess_seconds, and replaces max_verification_seconds: the verification may take
   // only the time that the store, or the links of this many workers, need for the output's bytes.
   int64_t verifier_count = 0;
+  bool trusts_upload_checksums = false;
 };
 
 std::span<const Scenario> get_scenarios();

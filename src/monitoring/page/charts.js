@@ -6,6 +6,7 @@ const TASK_CATEGORIES = [
   {label: 'sample', color: 'sample'},
   {label: 'map', color: 'map'},
   {label: 'reduce', color: 'reduce'},
+  {label: 'verify', color: 'sample'},
   {label: 'superseded', color: 'superseded'},
   {label: 'backup', color: 'backup'},
   {label: 'rerun', color: 'rerun'},

@@ -156,6 +156,7 @@ void JobExecution::assign_tasks() {
   if (!reduces_) return;
   maps_->get_runs().send_locations();
   reduces_->get_tasks().assign_tasks();
+  commit_.verify_early(reduces_->find_last_reducing_hosts());
 }
 
 void JobExecution::handle_tick() {

@@ -91,7 +91,7 @@ void JobStatistics::record_start(Attempt& attempt, bool is_rerun, bool is_backup
   proto::TimelineEntry& entry = add_timeline_entry(attempt);
   entry.set_rerun(is_rerun);
   entry.set_backup(is_backup);
-  if (entry.kind() == proto::SAMPLE_TASK) return;
+  if (entry.kind() == proto::SAMPLE_TASK || entry.kind() == proto::VERIFY_TASK) return;
   proto::TaskCounters& counters =
       entry.kind() == proto::REDUCE_TASK ? *counters_.mutable_reduces() : *counters_.mutable_maps();
   counters.set_attempts(counters.attempts() + 1);

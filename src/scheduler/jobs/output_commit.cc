@@ -95,6 +95,7 @@ std::vector<uint32_t> OutputCommit::advance() {
     state_ = State::kPreparing;
   }
   if (state_ == State::kPreparing) {
+    verification_.reset();
     const auto result = context.poll_output_operation(job, Kind::kPrepare);
     if (result && handle_result(*result)) {
       state_ = State::kStaging;
@@ -108,17 +109,11 @@ std::vector<uint32_t> OutputCommit::advance() {
   const bool awaits_command =
       job.request().stops_with_client() && !job.commit_decided() && !context.has_client();
   if (state_ == State::kStaging && job.phase() == proto::COMMIT && !awaits_command) {
-    if (job.request().trusts_upload_checksums() && has_probed_checksums_) {
-      for (const auto& [index, file] : job.accepted_files()) {
-        if (file.has_stored_checksum()) verified_urls_.insert(file.url());
-      }
-    }
-    verification_.emplace(
-        job_, verified_urls_, damage_,
-        /*may_miss_staging=*/missed_staging_count_ < kPolicy.max_revocations_per_range);
+    if (!verification_) create_verification();
+    verification_->require_all_files();
     state_ = State::kVerifying;
   }
-  if (verification_) advance_verification();
+  if (state_ == State::kVerifying) advance_verification();
   if (comparison_) {
     comparison_->find_tasks()->assign_tasks();
     if (comparison_->is_finished()) decide_commit(*comparison_);
@@ -153,6 +148,32 @@ std::vector<uint32_t> OutputCommit::advance() {
   }
   if (state_ == State::kChecking) handle_check(*result);
   return {};
+}
+
+void OutputCommit::create_verification() {
+  verification_.emplace(
+      job_, verified_urls_, damage_,
+      RangeVerification::Options{
+          .may_miss_staging = missed_staging_count_ < kPolicy.max_revocations_per_range,
+          .trusts_uploads = job_.job.request().trusts_upload_checksums() && has_probed_checksums_});
+}
+
+// Every read that counts follows the start of the last reduce, so one that starts again discards
+// the earlier ones.
+void OutputCommit::verify_early(std::optional<std::vector<bool>> has_reduce_by_host) {
+  if (state_ != State::kStaging || job_.job.phase() != proto::REDUCE) return;
+  if (!has_reduce_by_host) return verification_.reset();
+  const auto is_on_idle_host = [&](const Worker& worker) {
+    return !(*has_reduce_by_host)[worker.host_index] && is_usable_worker(job_.cluster, worker);
+  };
+  if (!verification_) {
+    if (job_.job.accepted_files().empty() ||
+        std::ranges::none_of(job_.cluster.workers.get_workers(), is_on_idle_host)) {
+      return;
+    }
+    create_verification();
+  }
+  verification_->read_early(*std::move(has_reduce_by_host));
 }
 
 // The check follows, so that its listings are recent at the decision. It also follows the first

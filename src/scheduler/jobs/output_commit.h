@@ -43,18 +43,21 @@ class OutputCommit {
   // Includes the fractions of the ranges that are being read.
   double count_verified_ranges() {
     const auto range_count = static_cast<double>(job_.job.accepted_files().size());
-    if (!verification_) return state_ > State::kVerifying ? range_count : 0;
+    if (state_ != State::kVerifying) return state_ > State::kVerifying ? range_count : 0;
     const TaskSet& tasks = *verification_->find_tasks();
     return range_count - static_cast<double>(tasks.get_required_count()) + tasks.sum_progress();
   }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
   std::vector<uint32_t> advance();
+  // Reads accepted files beside the last reduces. Takes ReduceStage::find_last_reducing_hosts.
+  void verify_early(std::optional<std::vector<bool>> has_reduce_by_host);
   // A reduce fails if its staging directory was deleted.
   void handle_reduce_failure();
 
  private:
   // Returns true if the operation succeeded and the job has more to do.
   bool handle_result(const OutputResult& result);
+  void create_verification();
   void advance_verification();
   void repeat_outdated_check();
   void handle_check(const OutputResult& check);

@@ -249,6 +249,79 @@ TEST_F(RangeVerificationTest, ResumedJobReadsItsDecidedFilesAgain) {
   EXPECT_EQ(tasks.size(), 2);
 }
 
+TEST_F(RangeVerificationTest, TrustedJobReadsOnlyFilesWithoutAStoredChecksum) {
+  get_job().mutable_request()->set_trusts_upload_checksums(true);
+  get_job().mutable_accepted_files()->at(0).set_stored_checksum(1);
+  for (const bool has_probed_checksums : {false, true}) {
+    start_epoch();
+    answer_operation(Kind::kPrepare, {.has_probed_checksums = has_probed_checksums});
+    ASSERT_EQ(tasks.size(), has_probed_checksums ? 1 : 2);
+    EXPECT_EQ(tasks.back().attempt().index(), 1);
+  }
+}
+
+class EarlyVerificationTest : public RangeVerificationTest {
+ protected:
+  // Returns the read of range 0, which runs beside the reduce of range 1.
+  proto::Task start_early_read() {
+    erase_accepted_file(1);
+    start_epoch();
+    answer_operation(Kind::kPrepare);
+    reduce_ = take_task(proto::REDUCE_TASK);
+    add_other_worker();
+    EXPECT_TRUE(tasks.empty());
+    report_progress(reduce_, 0.5);
+    proto::Task task = take_task(proto::VERIFY_TASK);
+    EXPECT_TRUE(is_on_other_worker(task));
+    return task;
+  }
+
+  // Finishes the reduce, and returns the indexes of the ranges that are read then.
+  std::set<uint32_t> list_final_reads() {
+    tasks = {reduce_};
+    finish_reduce();
+    std::set<uint32_t> indexes;
+    while (!tasks.empty()) indexes.insert(take_task(proto::VERIFY_TASK).attempt().index());
+    return indexes;
+  }
+
+  proto::Task reduce_;
+};
+
+TEST_F(EarlyVerificationTest, ReadOnAnIdleHostIsNotRepeated) {
+  finish_task(start_early_read(), {});
+  EXPECT_EQ(list_final_reads(), (std::set<uint32_t>{1}));
+}
+
+TEST_F(EarlyVerificationTest, FailedReadIsLeftToTheCommit) {
+  proto::TaskResult result;
+  result.mutable_failure()->set_cause(proto::TaskFailure::INPUT_UNREADABLE);
+  finish_task(start_early_read(), result);
+  run_for(std::chrono::seconds(1));
+  EXPECT_TRUE(tasks.empty());
+  EXPECT_EQ(list_final_reads(), (std::set<uint32_t>{0, 1}));
+}
+
+TEST_F(EarlyVerificationTest, OutdatedReadIsRepeated) {
+  finish_task(start_early_read(), {});
+  for (const double fraction : {0.6, 0.7}) {
+    run_for(kPolicy.max_early_read_age / 2);
+    report_progress(reduce_, fraction);
+  }
+  EXPECT_EQ(list_final_reads(), (std::set<uint32_t>{0, 1}));
+}
+
+TEST_F(EarlyVerificationTest, ReduceThatStartsAgainDiscardsTheRead) {
+  finish_task(start_early_read(), {});
+  proto::TaskResult result;
+  result.mutable_failure()->set_cause(proto::TaskFailure::OTHER);
+  finish_task(reduce_, result);
+  answer_operation(Kind::kPrepare);
+  run_for(kPolicy.min_retry_delay);
+  reduce_ = take_task(proto::REDUCE_TASK);
+  EXPECT_EQ(list_final_reads(), (std::set<uint32_t>{0, 1}));
+}
+
 TEST_F(OutputCommitTest, FileThatWasRecentAtItsPreparationIsReadASecondTime) {
   constexpr int64_t kStartUnixSeconds = 1'800'000'000;
   proto::JobRecord& job = get_job();

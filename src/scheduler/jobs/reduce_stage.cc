@@ -93,6 +93,20 @@ void ReduceStage::rerun_range(uint32_t range_index) {
   tasks_.set_need(range_index, Need::kRequired);
 }
 
+std::optional<std::vector<bool>> ReduceStage::find_last_reducing_hosts() const {
+  if (tasks_.get_running_count() < tasks_.get_required_count()) return std::nullopt;
+  std::vector<bool> has_reduce(job_.cluster.workers.get_host_count());
+  for (const auto& [index, attempts] : tasks_.get_running_attempts()) {
+    bool has_progress = false;
+    for (const Attempt* attempt : attempts) {
+      has_reduce[job_.cluster.workers.get_worker(attempt->worker_index).host_index] = true;
+      has_progress |= attempt->progress.fraction > 0;
+    }
+    if (!has_progress) return std::nullopt;
+  }
+  return has_reduce;
+}
+
 // The attempts are aborted once for each isolation: a later range has no better worker.
 void ReduceStage::handle_worker_changed(WorkerIndex index) {
   const Health& health = job_.cluster.health.get_health(index);

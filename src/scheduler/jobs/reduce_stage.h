@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/stage.h"
@@ -19,6 +21,9 @@ class ReduceStage final : public Stage {
   void handle_range_accepted(uint32_t range_index);
   // Call when the range's accepted file has been revoked.
   void rerun_range(uint32_t range_index);
+  // Returns whether each host runs a reduce, or nothing while some range has no attempt that has
+  // reported progress.
+  std::optional<std::vector<bool>> find_last_reducing_hosts() const;
   // Takes its ranges from a worker that has become isolated.
   void handle_worker_changed(WorkerIndex index);
 

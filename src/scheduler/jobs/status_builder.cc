@@ -202,6 +202,7 @@ std::string describe_blocked_job(const ExecutionContext& job,
   const proto::Plan& plan =
       job.job.phase() == proto::COMMIT ? proto::Plan::default_instance() : job.job.plan();
   const bool is_verifying =
+      job.job.phase() == proto::COMMIT &&
       std::ranges::count(task_sets, proto::VERIFY_TASK, &TaskSet::get_kind) > 0;
   if (std::string reason = describe_missing_workers(cluster, plan, is_verifying); !reason.empty()) {
     return reason;

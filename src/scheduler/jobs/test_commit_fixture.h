@@ -159,7 +159,32 @@ class CommitFixture : public testing::Test {
       stored_runs[result.runs(0).name()] = create_stored_run(result);
     }
     scheduler_->handle_worker_message(kSessionId, message);
+    hello_ = message;
     run_for(std::chrono::seconds(2));
+  }
+
+  // Adds a worker without runs, on another host.
+  void add_other_worker() {
+    proto::WorkerMessage message = hello_;
+    message.mutable_hello()->set_worker_id("other");
+    message.mutable_hello()->set_host("other");
+    message.mutable_hello()->clear_stored_run_set_ids();
+    scheduler_->handle_worker_message(kOtherSessionId, message);
+    has_other_worker_ = true;
+    run_for(kPolicy.tick_interval);
+  }
+
+  void report_progress(const proto::Task& task, double fraction) {
+    proto::WorkerMessage message;
+    proto::Heartbeat::Progress& progress = *message.mutable_heartbeat()->add_progress();
+    progress.set_attempt_id(task.attempt().attempt_id());
+    progress.set_fraction(fraction);
+    send_message(message, get_session(task));
+    run_for(kPolicy.tick_interval);
+  }
+
+  bool is_on_other_worker(const proto::Task& task) const {
+    return other_attempt_ids_.contains(task.attempt().attempt_id());
   }
 
   void run_for(Duration duration) {
@@ -170,14 +195,15 @@ class CommitFixture : public testing::Test {
       scheduler_->set_time(now_ms_ += tick.count());
       scheduler_->handle_tick();
       send_message(message);
+      if (has_other_worker_) send_message(message, kOtherSessionId);
     }
     scheduler_->check_invariants();
   }
 
   void pause_coordinator(Duration duration) { now_ms_ += duration.count(); }
 
-  void send_message(const proto::WorkerMessage& message) {
-    scheduler_->handle_worker_message(kSessionId, message);
+  void send_message(const proto::WorkerMessage& message, SessionId session_id = kSessionId) {
+    scheduler_->handle_worker_message(session_id, message);
     apply_effects();
   }
 
@@ -202,7 +228,7 @@ class CommitFixture : public testing::Test {
     proto::WorkerMessage message;
     *result.mutable_attempt() = task.attempt();
     *message.mutable_result() = std::move(result);
-    send_message(message);
+    send_message(message, get_session(task));
   }
 
   // Fails the only task until that is final.
@@ -258,6 +284,11 @@ class CommitFixture : public testing::Test {
 
  private:
   static constexpr SessionId kSessionId = 1;
+  static constexpr SessionId kOtherSessionId = 3;
+
+  SessionId get_session(const proto::Task& task) const {
+    return is_on_other_worker(task) ? kOtherSessionId : kSessionId;
+  }
 
   void deliver_message(const proto::CoordinatorMessage& message) {
     if (message.task().has_verify() && answers_verify_tasks) {
@@ -295,6 +326,9 @@ class CommitFixture : public testing::Test {
           EXPECT_FALSE(operation.has_value());
           operation = std::move(*next_operation);
         } else if (const auto* send = std::get_if<SendMessage>(&effect)) {
+          if (send->session_id == kOtherSessionId && send->message->has_task()) {
+            other_attempt_ids_.insert(send->message->task().attempt().attempt_id());
+          }
           deliver_message(*send->message);
         }
       }
@@ -307,6 +341,9 @@ class CommitFixture : public testing::Test {
   int64_t now_ms_ = 1'800'000'000'000;
   uint64_t last_sequence_ = 0;
   bool is_log_blocked_ = false;
+  proto::WorkerMessage hello_;
+  bool has_other_worker_ = false;
+  std::set<std::string> other_attempt_ids_;
 };
 
 }  // namespace rangesort::scheduler

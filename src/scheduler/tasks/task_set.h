@@ -77,6 +77,7 @@ class TaskSet {
   // Whether an attempt of the task is on a worker that is not healthy, or on a degraded host.
   bool runs_on_degraded_worker(uint32_t task_index) const;
   bool is_awaiting_backup(uint32_t task_index) const { return backup_queue_.contains(task_index); }
+  const AttemptTable::Group& get_running_attempts() const { return attempts_; }
   size_t get_running_count() const { return attempts_.size(); }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
