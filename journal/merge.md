@@ -29,6 +29,8 @@ workspace. Medians of five on a shared 32-vCPU AMD EPYC machine at load average 
 
 ## Decision
 
+[vector-sort.md](vector-sort.md) has since lowered the limit to 16 slices for most keys.
+
 The tree up to 400 non-empty slices, batches above. Each batch costs a binary search in every slice,
 so batches also need room for 16 records per slice, which is the 1 MB case at 4,000 slices.
 

@@ -29,6 +29,10 @@ constexpr size_t kMinSampleCount = 16;
 constexpr size_t kMaxSampleCount = 128;
 constexpr size_t kMinSampleStride = 8;
 constexpr size_t kMaxComparisonSortCount = 4;
+// A group costs as much as sorting ten entries. So where ties are at most kMaxTieGap entries apart,
+// up to kMaxBlockCount entries are sorted again together.
+constexpr size_t kMaxBlockCount = 64;
+constexpr size_t kMaxTieGap = 4;
 // The first level reads a batch again if it has new varying bits, so a batch fits in the L2 cache.
 constexpr size_t kIndexBatchCount = 1024;
 
@@ -56,6 +60,7 @@ class PrefixSorter final : public RecordSorter {
     }
     index_bit_count_ =
         position_bit_count_ + std::bit_width(std::max<size_t>(slice_starts_.size(), 1) - 1);
+    block_bit_count_ = index_bit_count_ + (64 - index_bit_count_) / 3;
     index_mask_ = (uint64_t{1} << index_bit_count_) - 1;
     locator_ = {slice_starts_.data(), record_size_, index_mask_,
                 (uint64_t{1} << position_bit_count_) - 1, position_bit_count_};
@@ -97,8 +102,9 @@ class PrefixSorter final : public RecordSorter {
                          locator_, &output[(count - (end - position_)) * record_size_]);
       if (position_ == group.end) {
         groups_.pop_back();
+        if (!groups_.empty()) groups_.back().last_tie_end = position_;
       } else if (position_ < end) {
-        sort_tied_entries(group);
+        sort_tied_entries(group, /*follows_tie=*/position_ <= group.last_tie_end + kMaxTieGap);
       }
     }
     return count;
@@ -110,6 +116,9 @@ class PrefixSorter final : public RecordSorter {
     size_t end;
     // Keys with equal prefixes are equal before this word. Past the last word, the order is final.
     size_t next_word_index;
+    // Likewise for prefixes that differ only below block_bit_count_.
+    size_t block_word_index = 0;
+    size_t last_tie_end = 0;  // Of the last group within this one.
   };
 
   // Entries of the first level up to `end`, and the bits that their prefixes have.
@@ -166,7 +175,7 @@ class PrefixSorter final : public RecordSorter {
                        get_pass_words(0), slice_starts_.front(), segments_[index].prefix, prefix);
     }
     sort_by_prefixes({entries_, record_count_});
-    groups_.push_back({record_count_, prefix.get_complete_word_count()});
+    push_group(record_count_, /*first_word_index=*/0, prefix);
   }
 
   void sort_by_prefixes(std::span<uint64_t> entries) {
@@ -177,20 +186,59 @@ class PrefixSorter final : public RecordSorter {
 
   const std::byte* get_record(uint64_t entry) const { return locator_.get_record(entry); }
 
-  // Sorts the entries that tie with the one at position_, and makes them the current group.
-  void sort_tied_entries(const Group& parent) {
-    size_t end = position_ + 2;
-    while (end < parent.end && (entries_[end] ^ entries_[position_]) <= index_mask_) ++end;
+  // Returns the end of the entries that tie with the one before `end`.
+  size_t find_tie_end(size_t end, size_t max_end) const {
+    const uint64_t entry = entries_[end - 1];
+    while (end < max_end && (entries_[end] ^ entry) <= index_mask_) ++end;
+    return end;
+  }
+
+  // Returns the end of the whole ties that follow position_, within kMaxBlockCount entries and with
+  // prefixes that differ only below block_bit_count_.
+  size_t find_block_end(size_t max_end) const {
+    const auto is_in_block = [&](uint64_t entry) {
+      return (entry ^ entries_[position_]) >> block_bit_count_ == 0;
+    };
+    size_t end = std::min(position_ + kMaxBlockCount, max_end);
+    if (!is_in_block(entries_[end - 1])) {
+      return std::partition_point(entries_ + position_, entries_ + end, is_in_block) - entries_;
+    }
+    while (end > position_ && end < max_end && (entries_[end] ^ entries_[end - 1]) <= index_mask_) {
+      --end;
+    }
+    return end;
+  }
+
+  // Sorts the entries that tie with the one at position_, and makes them the current group. If ties
+  // are frequent, that is a block of several, which share its overhead.
+  void sort_tied_entries(const Group& parent, bool follows_tie) {
+    size_t end = find_tie_end(position_ + 2, parent.end);
+    size_t first_word_index = parent.next_word_index;
+    // The radix sort needs entries in index order.
+    if (follows_tie && has_avx2() && end - position_ < kMaxBlockCount / 2) {
+      end = find_block_end(parent.end);
+      first_word_index = parent.block_word_index;
+    }
     const std::span entries(entries_ + position_, entries_ + end);
     if (vector_key_) {
       const bool is_final = vector_key_->sort_group(entries, temporary_, locator_);
       groups_.push_back({end, is_final ? words_.size() : 0});
     } else if (entries.size() <= kMaxComparisonSortCount) {
-      sort_by_comparison(entries, parent.next_word_index);
+      sort_by_comparison(entries, first_word_index);
       groups_.push_back({end, words_.size()});
     } else {
-      groups_.push_back({end, sort_by_prefix(entries, parent.next_word_index)});
+      push_group(end, first_word_index, sort_by_prefix(entries, first_word_index));
     }
+  }
+
+  void push_group(size_t end, size_t first_word_index, const PrefixBits& prefix) {
+    const size_t complete_count = prefix.get_complete_word_count();
+    size_t word = 0;
+    while (word < complete_count &&
+           (prefix.masks[word] == 0 || prefix.shifts[word] >= block_bit_count_)) {
+      ++word;
+    }
+    groups_.push_back({end, first_word_index + complete_count, first_word_index + word});
   }
 
   void sort_by_comparison(std::span<uint64_t> entries, size_t first_word_index) const {
@@ -205,8 +253,7 @@ class PrefixSorter final : public RecordSorter {
     std::ranges::sort(entries, is_less);
   }
 
-  // Returns Group::next_word_index.
-  size_t sort_by_prefix(std::span<uint64_t> entries, size_t first_word_index) {
+  PrefixBits sort_by_prefix(std::span<uint64_t> entries, size_t first_word_index) {
     const std::span<const KeyWord> words = get_pass_words(first_word_index);
     // A sample predicts the varying bits. Writing the prefixes finds any that it missed.
     WordMasks varying_bits = sample_varying_bits(entries, words);
@@ -217,7 +264,7 @@ class PrefixSorter final : public RecordSorter {
     const PrefixBits prefix = write_exact_prefixes(
         entries, get_row, words, get_record(entries.back()), 64 - index_bit_count_, varying_bits);
     sort_by_prefixes(entries);
-    return first_word_index + prefix.get_complete_word_count();
+    return prefix;
   }
 
   // Stops at the word that fills a prefix.
@@ -257,6 +304,7 @@ class PrefixSorter final : public RecordSorter {
   size_t record_count_ = 0;
   int position_bit_count_ = 0;
   int index_bit_count_ = 0;
+  int block_bit_count_ = 0;  // The index and a third of the prefix.
   RecordLocator locator_;
   uint64_t index_mask_;
   size_t indexed_count_ = 0;

@@ -1,0 +1,77 @@
+# Sort, merge and record hashes with vectors
+
+## Problem
+
+With inflation and the codecs faster, sorting, merging and three passes of record hashes were 2.1 of
+the main job's 6.3 CPU s/GB on 32 Zen 3 vCPUs: 85, 62, 17 for `memcpy`, and 51 ns per record. Two
+vCPUs share a core, so a stalled thread costs little. Instructions and mispredicted branches decide.
+
+## Method
+
+CPU ns per record, the best of five, on a Xeon VM (Emerald Rapids) whose other cores were all busy.
+Equal runs differ by 10%. The map sorts 820,000 depot scans of a 20 GB day, read from memory; a real
+map reads the first 10 ns of that from its cache. The window has 650,000. The AVX2 column is the same
+processor with AVX-512 masked in `__builtin_cpu_supports`.
+
+| | Before | AVX2 | AVX-512 | Memory bound |
+|---|---|---|---|---|
+| Keys, sort and gather | 104 | 66 | 50 | 25 |
+| Merge of 64 slices | 74 | 38 | 29 | 17 |
+| 250 slices | 80 | 41 | 31 | 17 |
+| 4,000 slices | 82 | 66 | 53 | 17 |
+| XXH3 of a cached record | 16 | 10 | 7.5 | |
+
+The memory bound is the time for equal keys: one pass for the keys, and one for the copy.
+
+## Changes, each on top of the previous ones
+
+| Change | AVX2 | AVX-512 |
+|---|---|---|
+| Quicksort with bitonic networks instead of the radix sort; first level | 27 to 21 | 27 to 13 |
+| That in later levels; inlined copies; with AVX-512, prefixes by `vpermb` and `vptestmb`. The rest of the sort | 64 to 58 | 64 to 41 |
+| Adjacent small groups sorted together | 58 to 39 | 41 to 28 |
+| Merging in batches of 512 KiB or 64 records for each slice, instead of the tree; 250 slices | 80 to 41 | 80 to 31 |
+| Eight 128-bit products of XXH3 from 32-bit multiplications, for records of 65 to 128 bytes | 16 to 10 | 16 to 7.5 |
+
+- **Digits of a radix sort are wasted on these keys.** A shipper has 10 bits of entropy in 33 varying
+  bits. A partition halves its entries whatever their distribution, and has no branch to mispredict.
+- **The first level left 118,000 groups of 6 entries,** at 240 ns each. Up to 64 entries whose prefixes
+  differ only in their last third are now one group, if ties are at most 4 entries apart.
+- **A small batch sorts in one level,** because its keys differ in about 50 bits. The cuts of all
+  batches come from one sample. Batches of 6 MB, as before, needed two levels and two trips to memory.
+- `verify` uses the reducer's order check: with the hashes, 1.13 to 0.61 CPU s/GB for `--output-only`.
+
+## Other distributions
+
+Sort and gather, then the merge of 250 slices, as before / AVX2 / AVX-512. The sort is without the third change.
+
+| Distribution | Sort | Merge |
+|---|---|---|
+| uniform | 58 / 48 / 42 | 42 / 35 / 30 |
+| zipf | 107 / 84 / 64 | 61 / 45 / 36 |
+| single-key | 27 / 25 / 24 | 27 / 24 / 22 |
+| sorted | 77 / 57 / 50 | 54 / 25 / 22 |
+| duplicates | 99 / 94 / 74 | 110 / 49 / 37 |
+| failed-reads | 82 / 82 / 62 | 74 / 43 / 32 |
+| long-prefix | 108 / 90 / 83 | 120 / 80 / 68 |
+| mixed-keys | 141 / 118 / 69 | 92 / 99 / 44 |
+| tiny-records | 48 / 45 / 29 | 41 / 33 / 18 |
+
+With AVX2, `mixed-keys` took twice the tree's time at 16 slices, so a key with a word of several loads
+keeps the tree up to 400 slices. Every key keeps it up to 16, where `uniform` takes 27 against 34.
+
+## Wrong guesses
+
+- We wrote only AVX-512 at first. The machines of the main job have none, and gained nothing.
+- A linear search for a batch's end, fused with its prefetches, was no faster than the existing
+  binary search (33 against 36 at 250 slices, 28 against 26 at 16). c35c28d9 has it.
+- Batches of 256 KiB to 1 MiB, and blocks of 64 to 1,024 entries, are equal within the noise.
+- Page faults were 0.26 s/GB in a job of 4 GB on new workers. At 20 GB they are about 0.06: the arena
+  already has huge pages, and each is cleared once.
+
+## What remains
+
+A third of the AVX2 sort is its first level, whose 13 MB of entries do not fit in L2, and a third the
+latency of the random gather. Sorting cached parts during the read and merging them would cost about
+as much (estimated 18 + 29 ns with AVX-512). Without AVX-512, a prefix of four words takes 65 instructions.
+The second hash pass of a map only finds a fault earlier than the commit would, and was kept for that.
