@@ -3,6 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -93,6 +97,19 @@ Status check_readlink_error(const std::error_code& error, const std::string& pat
                            StatusCode::kUnavailable);
 }
 
+// Returns true only if `path` exists and is normalized. That takes one lookup, instead of one for
+// each component.
+bool is_real_path(const std::string& path) {
+  if (!path.starts_with('/') || path.ends_with('/') || absl::StrContains(path, "//") ||
+      absl::StrContains(path, "/.")) {
+    return false;
+  }
+  const open_how options = {.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  const auto descriptor = ::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &options, sizeof options);
+  if (descriptor >= 0) ::close(static_cast<int>(descriptor));
+  return descriptor >= 0;
+}
+
 // Unlike weakly_canonical, also resolves links whose target is absent and links that follow a
 // `..`, so that the result is the same before and after the path is created.
 Result<std::string> resolve_path(std::string resolved, const std::string& path, IoErrors io_errors,
@@ -120,8 +137,10 @@ Result<std::string> resolve_path(std::string resolved, const std::string& path, 
 }  // namespace
 
 std::string join_url(std::string_view directory_url, std::string_view relative_path) {
-  return fmt::format("{}{}{}", directory_url, directory_url.ends_with('/') ? "" : "/",
-                     relative_path);
+  std::string url;
+  url.reserve(directory_url.size() + 1 + relative_path.size());
+  url.append(directory_url).append(directory_url.ends_with('/') ? 0 : 1, '/').append(relative_path);
+  return url;
 }
 
 std::string get_parent_url(std::string_view url) {
@@ -146,6 +165,7 @@ Result<std::string> normalize_url(std::string_view text, IoErrors io_errors) {
   }
   if (text.find('\0') != std::string_view::npos) return make_url_error(text, "contains a NUL byte");
   std::string path(text);
+  if (is_real_path(path)) return path;
   const size_t scheme_size = path.find("://");
   if (scheme_size != std::string::npos && path.find('/') > scheme_size) {
     const std::string scheme = absl::AsciiStrToLower(path.substr(0, scheme_size));
