@@ -33,6 +33,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 - [run-sort](run-sort.md): sorting keys with long common prefixes.
 - [merge](merge.md): merging thousands of slices.
+- [vector-sort](vector-sort.md): sort, merge and record hashes with AVX2 and AVX-512.
+- [read-back](read-back.md): hashing the stored bytes, and reading beside the last reduces.
 - [reduce-cost](reduce-cost.md): 16,000 slices, zstd's parameters, and the cost of a slice.
 - [variable-length-records](variable-length-records.md): records of variable length.
 - [block-compression](block-compression.md): the codecs of run blocks.
