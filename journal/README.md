@@ -97,6 +97,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 ## Testing and measurement
 
+- [time-profile](time-profile.md): where the time of the main job goes, beside its limit.
+- [tests-of-release-2.0](tests-of-release-2.0.md): what independent testers ran and found.
 - [simulator](simulator.md): the real coordinator under modelled load.
 - [seeded-months](seeded-months.md): the oracle of the seeded months.
 - [budget-seeds](budget-seeds.md): simulator seeds that repeated too much work, and their causes.
