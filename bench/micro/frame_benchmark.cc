@@ -49,12 +49,12 @@ void print_measurements(const tools::Distribution& distribution) {
     double stored_bytes = 0;
     uint64_t record_frame_count = 0;
     const double time = measure_nanoseconds(total_bytes, [&] {
-      compression::FrameEncoder encoder(workspace, encoder_record_size, total_bytes);
+      compression::FrameEncoder encoder(workspace, encoder_record_size);
       stored_bytes = 0;
       for (size_t offset = 0; offset < total_bytes; offset += content.size()) {
         // The copy stands for the merge, which leaves a frame in the cache.
         std::copy_n(&records[offset], content.size(), content.data());
-        stored_bytes += encoder.encode_frame(content, output).value().size();
+        stored_bytes += encoder.encode_frame(content, total_bytes, output).value().size();
       }
       record_frame_count = encoder.get_record_frame_count();
     });

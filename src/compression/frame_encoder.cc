@@ -16,30 +16,32 @@ namespace {
 
 // Smaller records have too few equal bytes.
 constexpr uint32_t kMinRecordSize = 16;
-// A probe takes as long as RecordFrameEncoder saves on 8 frames. It needs this many to follow.
+// A probe takes as long as RecordFrameEncoder saves on 8 frames. A file needs this many.
 constexpr uint64_t kMinProbeInterval = 16;
 constexpr uint64_t kMaxProbeInterval = 1024;
 
 }  // namespace
 
-FrameEncoder::FrameEncoder(std::span<std::byte> workspace, uint32_t record_size,
-                           uint64_t total_content_bytes)
+FrameEncoder::FrameEncoder(std::span<std::byte> workspace, uint32_t record_size)
     : record_size_(record_size),
-      remaining_bytes_(total_content_bytes),
       workspace_(take_prefix(workspace, kWorkspaceBytes)),
       decoder_workspace_(workspace_.subspan(RecordMatcher::kWorkspaceBytes)),
       may_probe_(has_avx2() && record_size >= kMinRecordSize &&
                  record_size <= RecordMatcher::kMaxRecordSize) {}
 
+bool FrameEncoder::is_probe_due() const {
+  // Another size shows that the records have changed.
+  const auto [smaller_bytes, larger_bytes] = std::minmax(last_frame_bytes_, probe_frame_bytes_);
+  const bool may_switch =
+      !record_encoder_ && (record_frame_count_ > 0 || 4 * larger_bytes >= 5 * smaller_bytes);
+  return frames_since_probe_ >= (may_switch ? min_probe_interval_ : kMaxProbeInterval);
+}
+
 Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const std::byte> content,
+                                                              uint64_t known_file_bytes,
                                                               std::span<std::byte> output) {
-  // Another size shows that the records have changed. Smaller frames, as with a hot key, do not
-  // replace fields that suit the other records.
-  const bool has_changed = 4 * last_frame_bytes_ >= 5 * probe_frame_bytes_ ||
-                           (!record_encoder_ && 4 * probe_frame_bytes_ >= 5 * last_frame_bytes_);
   const bool probes =
-      may_probe_ && remaining_bytes_ >= kMinProbeInterval * kMaxFrameContentBytes &&
-      frames_since_probe_ >= (has_changed ? min_probe_interval_ : kMaxProbeInterval);
+      may_probe_ && known_file_bytes >= kMinProbeInterval * kMaxFrameContentBytes && is_probe_due();
   RS_ASSIGN_OR_RETURN(last_frame_bytes_, probes ? probe_encoders(content, output)
                                                 : encode_with_chosen_encoder(content, output));
   if (probes) {
@@ -48,7 +50,6 @@ Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const st
     min_probe_interval_ = std::clamp(2 * min_probe_interval_, kMinProbeInterval, kMaxProbeInterval);
   }
   ++frames_since_probe_;
-  remaining_bytes_ -= std::min<uint64_t>(remaining_bytes_, content.size());
   return output.first(last_frame_bytes_);
 }
 
@@ -72,11 +73,11 @@ Result<size_t> FrameEncoder::probe_encoders(std::span<const std::byte> content,
 Result<size_t> FrameEncoder::encode_with_chosen_encoder(std::span<const std::byte> content,
                                                         std::span<std::byte> output) {
   if (record_encoder_) {
-    // A frame that is far larger than the probe's does not wait for the next probe.
+    // A frame that is far larger than the probe's needs other fields. A smaller one, as with a hot
+    // key, would give fields that suit few records.
     const size_t max_bytes = probe_frame_bytes_ * 3 / 2;
     if (const size_t size_bytes = encode_and_verify(content, output, max_bytes)) return size_bytes;
     record_encoder_.reset();
-    probe_frame_bytes_ = 0;
   }
   return encode_with_library(content, output);
 }

@@ -19,19 +19,20 @@ class FrameEncoder {
  public:
   static constexpr size_t kWorkspaceBytes = 638 * kKiB;
 
-  // `workspace` is 8-byte aligned and outlives the encoder. `total_content_bytes` is that of all
-  // frames, or more if it is unknown.
-  FrameEncoder(std::span<std::byte> workspace, uint32_t record_size, uint64_t total_content_bytes);
+  // `workspace` is 8-byte aligned and outlives the encoder.
+  FrameEncoder(std::span<std::byte> workspace, uint32_t record_size);
 
   // Returns the frame, a prefix of `output`, which holds get_max_frame_bytes. `content` is whole
-  // records, of at most kMaxFrameContentBytes.
+  // records, of at most kMaxFrameContentBytes. The file has at least `known_file_bytes` of content.
   Result<std::span<const std::byte>> encode_frame(std::span<const std::byte> content,
+                                                  uint64_t known_file_bytes,
                                                   std::span<std::byte> output);
 
   // Returns the number of frames so far that RecordFrameEncoder wrote.
   uint64_t get_record_frame_count() const { return record_frame_count_; }
 
  private:
+  bool is_probe_due() const;
   Result<size_t> probe_encoders(std::span<const std::byte> content, std::span<std::byte> output);
   Result<size_t> encode_with_chosen_encoder(std::span<const std::byte> content,
                                             std::span<std::byte> output);
@@ -42,7 +43,6 @@ class FrameEncoder {
                            size_t max_frame_bytes);
 
   const uint32_t record_size_;
-  uint64_t remaining_bytes_;
   // The two encoders and the decoded content use this in turn.
   std::span<std::byte> workspace_;
   std::span<std::byte> decoder_workspace_;

@@ -55,9 +55,11 @@ class FrameEncoderTest : public testing::Test {
     return content;
   }
 
-  size_t encode_frame(FrameEncoder& encoder, const Bytes& content) {
+  size_t encode_frame(FrameEncoder& encoder, const Bytes& content,
+                      uint64_t known_file_bytes = kGiB) {
     Bytes output(get_max_frame_bytes(content.size()));
-    const std::span<const std::byte> frame = encoder.encode_frame(content, output).value();
+    const std::span<const std::byte> frame =
+        encoder.encode_frame(content, known_file_bytes, output).value();
     expect_decodes_to(frame, content);
     return frame.size();
   }
@@ -120,8 +122,8 @@ TEST_F(FrameEncoderTest, FindsFixedFieldAndDelimiter) {
 
 TEST_F(FrameEncoderTest, FollowsChangesOfTheRecordsAndStaysNearTheLibrarysSize) {
   Bytes library_workspace(FrameEncoder::kWorkspaceBytes);
-  FrameEncoder library_encoder(library_workspace, /*record_size=*/1, UINT64_MAX);
-  FrameEncoder encoder(workspace_, kRecordSize, UINT64_MAX);
+  FrameEncoder library_encoder(library_workspace, /*record_size=*/1);
+  FrameEncoder encoder(workspace_, kRecordSize);
   for (const bool shifts_value : {false, true, false}) {
     const Bytes content = make_frame_content(shifts_value);
     const size_t library_bytes = encode_frame(library_encoder, content);
@@ -135,8 +137,8 @@ TEST_F(FrameEncoderTest, FollowsChangesOfTheRecordsAndStaysNearTheLibrarysSize) 
 }
 
 TEST_F(FrameEncoderTest, SmallFileIsNotProbed) {
-  FrameEncoder encoder(workspace_, kRecordSize, 4 * kMaxFrameContentBytes);
-  encode_frame(encoder, make_frame_content(/*shifts_value=*/false));
+  FrameEncoder encoder(workspace_, kRecordSize);
+  encode_frame(encoder, make_frame_content(/*shifts_value=*/false), 4 * kMaxFrameContentBytes);
   EXPECT_EQ(encoder.get_record_frame_count(), 0);
 }
 

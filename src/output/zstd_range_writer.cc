@@ -93,8 +93,7 @@ class ZstdRangeWriter final : public RangeWriter {
             take_prefix(workspace, kMaxBlockBytes)
                 .first(size_t{get_block_record_count(options.record_size)} * options.record_size)),
         frame_(workspace.last(compression::get_max_frame_bytes(kMaxBlockBytes))),
-        encoder_(workspace.first(workspace.size() - frame_.size()), options.record_size,
-                 total_bytes_),
+        encoder_(workspace.first(workspace.size() - frame_.size()), options.record_size),
         stored_hasher_(get_block_bytes(options.record_size)) {}
 
   Status append_records(const storage::FileSegment& records,
@@ -176,8 +175,10 @@ class ZstdRangeWriter final : public RangeWriter {
     pending_bytes_ += size_bytes;
     if (pending_bytes_ < content.size()) return {};
     pending_bytes_ = 0;
-    RS_ASSIGN_OR_RETURN(const std::span<const std::byte> frame,
-                        encoder_.encode_frame(content, frame_));
+    RS_ASSIGN_OR_RETURN(
+        const std::span<const std::byte> frame,
+        encoder_.encode_frame(content, total_bytes_ == UINT64_MAX ? appended_bytes_ : total_bytes_,
+                              frame_));
     const bool is_smaller = frame.size() < content.size() - content.size() / kMinSavingDivisor;
     incompressible_count_ = is_smaller ? 0 : incompressible_count_ + 1;
     add_frame_size(frame.size());
