@@ -1,7 +1,5 @@
 #include "input/text_reader.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <string>
 #include <utility>
@@ -52,8 +50,7 @@ class TextReader final : public text::RecordSink {
   }
 
   Status add_row(const sort::RowContent& row, uint64_t offset) override {
-    const uint64_t hash = XXH3_64bits(row.record.data(), row.record.size());
-    digester_->add_record(hash, offset - layout_.data_offset);
+    const uint64_t hash = digester_->add_record(row.record, offset - layout_.data_offset);
     return keep_error(consumer_.add_row(row, hash));
   }
 
@@ -61,15 +58,20 @@ class TextReader final : public text::RecordSink {
                         const text::RecordDefect& defect) override {
     proto::BadRecord record = make_bad_record(defect, offset);
     rejected_bytes_ += bytes.size() + defect.message.size() + kBadRecordOverheadBytes;
-    if (rejected_bytes_ > kMaxRejectedBytesPerRead) {
-      *record.mutable_message() += fmt::format(
-          "; the bad records in this part of the input exceed max_bytes={} with their messages",
+    std::string refusal;
+    if (defect.has_wrong_quotes && bytes.find('\n') < bytes.size() - 1) {
+      refusal = "--max-bad-records cannot leave it out, since its later lines may be valid records";
+    } else if (rejected_bytes_ > kMaxRejectedBytesPerRead) {
+      refusal = fmt::format(
+          "the bad records in this part of the input exceed max_bytes={} with their messages",
           kMaxRejectedBytesPerRead);
+    }
+    if (!refusal.empty()) {
+      *record.mutable_message() += "; " + refusal;
       *part_.mutable_fatal_defect() = std::move(record);
       return absl::DataLossError("");
     }
-    digester_->add_rejected_record(XXH3_64bits(bytes.data(), bytes.size()),
-                                   offset - layout_.data_offset);
+    digester_->add_rejected_record(bytes, offset - layout_.data_offset);
     record.mutable_content()->assign(bytes);
     *part_.add_rejected_records() = std::move(record);
     return {};

@@ -50,7 +50,10 @@ std::string encode_base64_hashes(std::span<const uint32_t> hashes) {
 
 void encode_digest(const proto::ContentDigest& digest, Samples samples, OutputJson& element) {
   element["checksum"] = format_checksum(digest.checksum());
-  if (digest.record_count() > 0) element["record_count"] = digest.record_count();
+  if (digest.record_count() > 0) {
+    element["record_count"] = digest.record_count();
+    element["identity_checksum"] = format_checksum(digest.identity_checksum());
+  }
   element["ordered_checksum"] = format_checksum(digest.ordered_checksum());
   element["first_record_checksum"] = format_checksum(digest.first_record_checksum());
   if (!provenance::is_legacy_digest(digest)) {
@@ -133,6 +136,7 @@ void decode_file(const JsonField& element, File& file) {
   proto::ContentDigest& digest = *file.mutable_digest();
   digest.set_checksum(element["checksum"].get_checksum());
   digest.set_record_count(element.get_optional("record_count").get_unsigned());
+  digest.set_identity_checksum(element.get_optional("identity_checksum").get_checksum());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   decode_base64_hashes(element.get_optional("sketch"), *digest.mutable_sketch());

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <string>
 #include <utility>
 
 #include "provenance/legacy_digest.h"
@@ -150,6 +151,21 @@ uint64_t add_record_hashes(proto::ContentDigest& digest, uint64_t first_index,
   return checksum;
 }
 
+// Returns XXH3-64 of `record`, which ends with LF, without the CRs before each LF.
+[[gnu::noinline]] uint64_t hash_with_line_feeds(std::string_view record) {
+  std::array<char, 1024> small_copy;
+  std::string large_copy(record.size() > small_copy.size() ? record.size() : 0, '\0');
+  char* const copy = large_copy.empty() ? small_copy.data() : large_copy.data();
+  size_t size = 0;
+  while (!record.empty()) {
+    const std::string_view line = record.substr(0, record.find('\n'));
+    size += line.copy(copy + size, line.find_last_not_of('\r') + 1);
+    copy[size++] = '\n';
+    record.remove_prefix(line.size() + 1);
+  }
+  return XXH3_64bits(copy, size);
+}
+
 }  // namespace
 
 // See journal/bug-053-grown-copies.md for the cost.
@@ -180,26 +196,40 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
   return checksum;
 }
 
-void TextDigester::add_record(uint64_t hash, uint64_t offset) {
+uint64_t TextDigester::add_record(std::string_view record, uint64_t offset) {
+  const uint64_t record_hash = XXH3_64bits(record.data(), record.size());
   const uint64_t count = digest_.record_count();
   digest_.set_record_count(count + 1);
-  digest_.set_checksum(digest_.checksum() + hash);
-  add_rejected_record(hash, offset);
+  digest_.set_checksum(digest_.checksum() + record_hash);
+  const uint64_t hash = add_identity(record, record_hash, offset);
   tail_hashes_[count % kTailRecordCount] = static_cast<uint32_t>(hash);
   const uint64_t index =
       starts_file_ && count < kHeadRecordCount ? count : std::max<uint64_t>(offset, count);
-  if (index<next_segment_start_&& static_cast<uint32_t>(hash)> max_sampled_hash_) return;
+  const bool is_sampled =
+      index >= next_segment_start_ || static_cast<uint32_t>(hash) <= max_sampled_hash_;
+  if (!is_sampled) return record_hash;
   if (count == 0) digest_.set_first_record_checksum(hash);
   const Segment segment = find_segment(index);
   next_segment_start_ = segment.last_record_index + 1;
   HashList& hashes = *digest_.mutable_segment_hashes();
   hashes.Resize(static_cast<int>(segment.index + 1), UINT32_MAX);
   max_sampled_hash_ = sample_hash(hash, *hashes.rbegin(), digest_);
+  return record_hash;
 }
 
-void TextDigester::add_rejected_record(uint64_t hash, uint64_t offset) {
+void TextDigester::add_rejected_record(std::string_view record, uint64_t offset) {
+  std::string terminated_record(record);
+  if (!record.ends_with('\n')) terminated_record += '\n';
+  add_identity(terminated_record, XXH3_64bits(terminated_record.data(), terminated_record.size()),
+               offset);
+}
+
+uint64_t TextDigester::add_identity(std::string_view record, uint64_t hash, uint64_t offset) {
   digest_.set_ordered_checksum(digest_.ordered_checksum() +
                                mix_bits(hash + kIndexMultiplier * offset));
+  if (record.ends_with("\r\n")) hash = hash_with_line_feeds(record);
+  digest_.set_identity_checksum(digest_.identity_checksum() + hash);
+  return hash;
 }
 
 proto::ContentDigest TextDigester::take_digest() {
@@ -217,6 +247,7 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
   if (total.record_count() == 0 && next.record_count() > 0) {
     total.set_first_record_checksum(next.first_record_checksum());
   }
+  total.set_identity_checksum(total.identity_checksum() + next.identity_checksum());
   total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
   total.set_ordered_checksum(total.ordered_checksum() + next.ordered_checksum());

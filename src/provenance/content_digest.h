@@ -8,6 +8,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string_view>
+#include <utility>
 
 #include "proto/job.pb.h"
 
@@ -62,19 +64,31 @@ class TextDigester {
     set_sketch_fraction(digest_, sketch_fraction);
   }
 
-  // `hash` is XXH3-64 of the record, and `offset` counts from the end of the file's header.
-  void add_record(uint64_t hash, uint64_t offset);
-  void add_rejected_record(uint64_t hash, uint64_t offset);
+  // `offset` counts from the end of the file's header. Returns XXH3-64 of `record`.
+  uint64_t add_record(std::string_view record, uint64_t offset);
+  void add_rejected_record(std::string_view record, uint64_t offset);
 
   proto::ContentDigest take_digest();
 
  private:
+  // Returns the record's term of identity_checksum.
+  uint64_t add_identity(std::string_view record, uint64_t hash, uint64_t offset);
+
   const bool starts_file_;
   proto::ContentDigest digest_;
   std::array<uint32_t, kTailRecordCount> tail_hashes_{};  // By record_count, cyclically.
   uint64_t next_segment_start_ = 0;
   uint32_t max_sampled_hash_ = 0;
 };
+
+// Equal for files with the same records in any order. For text, line ends, blank lines and a byte
+// order mark do not count. Requires: `file` has a digest.
+template <typename File>  // SourceFile or InputFile.
+std::pair<uint64_t, uint64_t> get_content_identity(const File& file) {
+  const proto::ContentDigest& digest = file.digest();
+  return digest.record_count() > 0 ? std::pair(digest.record_count(), digest.identity_checksum())
+                                   : std::pair(file.size_bytes(), digest.checksum());
+}
 
 // Whether `file` is known to have no records. A text file may have only a header.
 inline bool has_no_records(const proto::SourceFile& file) {

@@ -31,7 +31,7 @@ Hashes get_segment_hashes(const proto::ContentDigest& digest) {
 }
 
 bool has_one_record(const proto::ContentDigest& digest) {
-  return digest.checksum() == digest.first_record_checksum();
+  return digest.record_count() == 1 || digest.checksum() == digest.first_record_checksum();
 }
 
 // The entries of one sketch that are small enough to be in another if its file has their records.
@@ -147,8 +147,7 @@ Relation compare_sources(const proto::SourceFile& left, const proto::SourceFile&
     return get_version_identity(left) == get_version_identity(right) ? Relation::kEqual
                                                                      : Relation::kDifferent;
   }
-  if (left.size_bytes() == right.size_bytes() &&
-      left.digest().checksum() == right.digest().checksum() &&
+  if (get_content_identity(left) == get_content_identity(right) &&
       (is_legacy_digest(left.digest()) || is_legacy_digest(right.digest()) ||
        std::ranges::equal(get_base_sketch(left.digest()), get_base_sketch(right.digest())))) {
     return Relation::kEqual;

@@ -85,7 +85,7 @@ class SourceMatcher {
     absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> first_indexes(sources_.size());
     for (uint32_t index = 0; index < sources_.size(); ++index) {
       if (!has_digest(index)) continue;
-      const std::pair key(get_file(index).size_bytes(), get_file(index).digest().checksum());
+      const std::pair key = get_content_identity(get_file(index));
       compare_pair(index, first_indexes.try_emplace(key, index).first->second, Relation::kEqual);
     }
   }

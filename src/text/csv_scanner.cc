@@ -116,7 +116,8 @@ std::optional<RecordDefect> CsvScanner::find_defect(std::string_view record) con
   }
   const std::string_view value = record.substr(field.offset, field.end_offset - field.offset);
   return RecordDefect{count_lines(record, field.offset), field.index + uint64_t{1},
-                      fmt::format("value={} {}", quote_value(value), cause)};
+                      fmt::format("value={} {}", quote_value(value), cause),
+                      state_.error != Error::kCarriageReturn};
 }
 
 std::string_view CsvScanner::decode_field(std::string_view record, size_t index,

@@ -13,7 +13,8 @@ struct RecordDefect {
   uint64_t line_index = 0;
   // From 1. The position of a field; in JSON Lines, that of a byte in its line.
   uint64_t column = 1;
-  std::string message;  // Quotes the value. Valid UTF-8 without control characters.
+  std::string message;            // Quotes the value. Valid UTF-8 without control characters.
+  bool has_wrong_quotes = false;  // So the record's end is doubtful.
 
   bool operator==(const RecordDefect&) const = default;
 };
