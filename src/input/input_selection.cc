@@ -17,6 +17,7 @@
 #include "input/uncovered_directories.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
+#include "proto/output_file.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
@@ -30,8 +31,9 @@ constexpr int kMaxListingAttemptCount = 3;
 constexpr size_t kListingConcurrency = 2 * kStorageConcurrency;
 
 // A later run of the same command would otherwise read the output as input.
-void check_output_outside(const std::string& output_url, const std::string& input_url,
+void check_output_outside(const proto::JobRequest& request, const std::string& input_url,
                           const UrlExpansion& expansion, RefusalList& refusals) {
+  const std::string& output_url = request.output_url();
   if (output_url.empty()) return;
   const std::string range_url = storage::join_url(output_url, output::format_range_name(0, 1));
   const auto holds_output = [&](const std::string& directory_url) {
@@ -39,7 +41,11 @@ void check_output_outside(const std::string& output_url, const std::string& inpu
     return storage::is_below_url(range_url,
                                  storage::normalize_url(directory_url).value_or(directory_url));
   };
-  if ((is_glob(input_url) && is_matched_by_glob(input_url, range_url)) ||
+  const auto is_matched = [&](const std::string& name) {
+    return name.ends_with(proto::kOutputExtensions[0]) != request.has_text_format() &&
+           is_matched_by_glob(input_url, storage::join_url(output_url, name));
+  };
+  if ((is_glob(input_url) && std::ranges::any_of(output::list_first_range_names(), is_matched)) ||
       std::ranges::any_of(expansion.directory_urls, holds_output)) {
     refusals.add_refusal(input_url, "output={} is inside the input; choose an output outside it",
                          output_url);
@@ -164,7 +170,7 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
   const bool has_any_matches = std::ranges::any_of(expansions, has_matches);
   for (size_t index = 0; index < expansions.size(); ++index) {
     UrlExpansion& expansion = expansions[index];
-    check_output_outside(request.output_url(), *distinct_urls[index], expansion, refusals);
+    check_output_outside(request, *distinct_urls[index], expansion, refusals);
     check_not_empty(request, *distinct_urls[index], expansion, has_any_matches, selection);
     append_elements(std::move(expansion.files), selection.files);
     append_elements(std::move(expansion.outputs), selection.outputs);

@@ -117,7 +117,10 @@ class UrlExpander {
     const bool is_last = patterns.size() == 1;
     const bool selects_ranges =
         is_last ||
-        (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
+        (patterns.size() == 2 &&
+         std::ranges::any_of(output::list_first_range_names(), [&](const std::string& name) {
+           return matches_pattern(patterns[1], name);
+         }));
     record_prefix(directory_url, pattern);
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, patterns));
     find_possible_prefixes(entries);

@@ -161,6 +161,15 @@ std::string format_range_name(size_t range_index, size_t range_count,
                      proto::get_output_extension(compression, kind));
 }
 
+std::vector<std::string> list_first_range_names() {
+  std::vector<std::string> names;
+  for (int kind = 0; kind <= proto::TextFormat::Kind_MAX; ++kind) {
+    names.push_back(format_range_name(0, 1, proto::COMPRESSION_NONE,
+                                      static_cast<proto::TextFormat::Kind>(kind)));
+  }
+  return names;
+}
+
 Result<std::vector<bool>> find_continued_ranges(const Manifest& manifest) {
   const auto compare_ranges = [&](const auto& get_first_field) {
     std::vector<bool> flags(manifest.ranges.size());

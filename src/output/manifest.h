@@ -150,6 +150,9 @@ std::string format_range_name(size_t range_index, size_t range_count,
                               proto::Compression compression = proto::COMPRESSION_NONE,
                               proto::TextFormat::Kind kind = {});
 
+// Returns the name of the first raw range file in each format.
+std::vector<std::string> list_first_range_names();
+
 // Returns the continues_previous that each range must have, or kDataLoss if the key is invalid.
 Result<std::vector<bool>> find_continued_ranges(const Manifest& manifest);
 
