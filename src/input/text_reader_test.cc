@@ -19,14 +19,15 @@ struct Collector final : TextConsumer {
     rows.emplace_back(row.key, row.record);
     return {};
   }
-  Status end_extent(int, proto::MappedSplit::Content extent_content, const Status& status,
+  Status end_extent(int, proto::MappedSplit::Content extent_content, const Status& extent_status,
                     bool) override {
     content = std::move(extent_content);
-    return status;
+    return extent_status;
   }
 
   std::vector<std::pair<std::string, std::string>> rows;
   proto::MappedSplit::Content content;
+  Status status;  // A part that starts wrongly may fail.
 };
 
 class DividedFile {
@@ -57,12 +58,14 @@ class DividedFile {
         next = read_part(ends[index - 1], ends[index], previous.end_offset(), buffer_bytes);
         ++retry_count;
       }
+      EXPECT_EQ(next.status, Status());
       previous = next.content.text_part();
       line_count += previous.line_count();
       rejected_count += previous.rejected_records_size();
       total.rows.insert(total.rows.end(), next.rows.begin(), next.rows.end());
       provenance::append_digest(*total.content.mutable_digest(), next.content.digest());
     }
+    EXPECT_EQ(total.status, Status());
     EXPECT_TRUE(total.rows == whole_.rows);
     EXPECT_TRUE(previous.has_reached_file_end());
     EXPECT_EQ(line_count, whole_.content.text_part().line_count());

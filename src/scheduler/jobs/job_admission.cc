@@ -82,6 +82,15 @@ bool has_no_work(const proto::JobRecord& job, const Submission& submission) {
          (reason == kReasonAllSorted || reason == kReasonNoFiles || reason == kReasonNoRecords);
 }
 
+// The options are equal, so the files have changed, or a preparation had none.
+bool has_only_other_columns(const proto::JobRecord& job, const Submission& submission) {
+  if (!submission.request.has_text_format()) return false;
+  proto::JobRequest request = submission.request;
+  request.mutable_text_format()->set_header(job.request().text_format().header());
+  request.mutable_text_format()->set_column_count(job.request().text_format().column_count());
+  return has_same_fields(job.request(), request, FieldEffect::kRuns);
+}
+
 bool has_same_format(const proto::JobRecord& job, const Submission& submission) {
   return has_same_fields(job.request(), submission.request, FieldEffect::kRuns);
 }
@@ -260,8 +269,11 @@ Resubmission plan_resubmission(const proto::JobRecord& job, const Submission& su
   const bool leaves_dataset = job.request().has_dataset() && !request.has_dataset();
   if (accepts_changes && keeps_runs && !leaves_dataset) return Resubmission::kContinue;
   // Another record size or framing is the usual fix for malformed input.
-  if (accepts_changes && !job.commit_decided() && job.state() == proto::FAILED &&
-      proto::has_code(job.error(), proto::ErrorCode::kInputMalformed)) {
+  const bool is_malformed = job.state() == proto::FAILED &&
+                            proto::has_code(job.error(), proto::ErrorCode::kInputMalformed);
+  const bool has_other_columns =
+      proto::is_stopped(job.state()) && !leaves_dataset && has_only_other_columns(job, submission);
+  if (accepts_changes && !job.commit_decided() && (is_malformed || has_other_columns)) {
     return Resubmission::kReplace;
   }
   return keeps_claim && is_same_job(job, submission) ? Resubmission::kAttach
@@ -345,8 +357,9 @@ Result<const proto::JobRecord*> JobAdmission::replace_job(const proto::JobRecord
   RS_RETURN_IF_ERROR(submission.inputs.status());
   RS_RETURN_IF_ERROR(submission.output_status);
   submission.notices.push_back(
-      fmt::format("starting a new job in place of job_id={}, because it failed with: {}",
-                  job.job_id(), job.error().message()));
+      fmt::format("starting a new job in place of job_id={}, because {}", job.job_id(),
+                  job.state() == proto::FAILED ? "it failed with: " + job.error().message()
+                                               : "its input had other columns"));
   registry_.release_job(job);
   return create_job(submission, &job);
 }
