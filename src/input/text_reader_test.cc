@@ -84,11 +84,9 @@ class DividedFile {
     *extents.Add() = storage::make_extent(file_, begin, end - begin);
     std::vector<std::byte> buffer(buffer_bytes);
     Collector collector;
-    EXPECT_EQ(
-        read_text_extents(extents, syntax_,
-                          {.max_bad_record_count = UINT64_MAX, .record_start_offset = start_offset},
-                          buffer, collector),
-        Status());
+    collector.status = read_text_extents(
+        extents, syntax_, {.max_bad_record_count = UINT64_MAX, .record_start_offset = start_offset},
+        buffer, collector);
     return collector;
   }
 
