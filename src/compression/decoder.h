@@ -29,6 +29,9 @@ class Decoder {
   // Returns kDataLoss if the frames so far show that more must follow. Requires: is_at_boundary().
   virtual Status check_complete() const { return {}; }
 
+  // The stored size that bgzip states for the unfinished frame, or else for the last one.
+  virtual std::optional<uint32_t> get_stated_frame_bytes() const { return std::nullopt; }
+
   // The workspace that the frames so far have needed.
   virtual uint64_t get_required_bytes() const { return 0; }
 

@@ -1,10 +1,9 @@
-#include <libdeflate.h>
-
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <cstring>
 
+#include "compression/crc32.h"
 #include "compression/decoder.h"
 #include "compression/deflate/inflater.h"
 #include "compression/gzip_header.h"
@@ -51,6 +50,10 @@ class GzipDecoder final : public Decoder {
     return absl::DataLossError("the empty member with which bgzip ends a file is missing");
   }
 
+  std::optional<uint32_t> get_stated_frame_bytes() const override {
+    return header_.get_bgzip_member_bytes();
+  }
+
   void set_stops_at_restart_points(bool stops) override { stops_at_restart_points_ = stops; }
 
   std::optional<std::string> save_state() const override {
@@ -87,10 +90,7 @@ class GzipDecoder final : public Decoder {
     const std::span<const std::byte> buffer = output;
     RS_RETURN_IF_ERROR(inflater_.inflate(input, output, stops_at_restart_points_));
     const size_t written_bytes = buffer.size() - output.size();
-    // A null pointer would reset the CRC.
-    if (written_bytes > 0) {
-      content_.crc = libdeflate_crc32(content_.crc, buffer.data(), written_bytes);
-    }
+    content_.crc = extend_crc32(content_.crc, buffer.first(written_bytes));
     content_.size_bytes += written_bytes;
     if (inflater_.has_ended()) part_ = Part::kTrailer;
     return {};

@@ -32,7 +32,8 @@ Status GzipHeaderParser::parse_bytes(std::span<const std::byte>& input) {
 }
 
 std::optional<uint32_t> GzipHeaderParser::get_bgzip_member_bytes() const {
-  if (!std::ranges::equal(std::span(extra_start_).first<kBgzipField.size()>(), kBgzipField)) {
+  if (!has_ended() ||
+      !std::ranges::equal(std::span(extra_start_).first<kBgzipField.size()>(), kBgzipField)) {
     return std::nullopt;
   }
   return 1U + extra_start_[4] + (extra_start_[5] << 8U);

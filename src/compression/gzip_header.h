@@ -19,7 +19,7 @@ class GzipHeaderParser {
 
   bool has_ended() const { return field_ == Field::kEnd; }
 
-  // Returns the stored size of the member, if bgzip has stated it. Requires: has_ended().
+  // Returns the stored size of the member, if bgzip has stated it.
   std::optional<uint32_t> get_bgzip_member_bytes() const;
 
  private:

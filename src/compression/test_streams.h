@@ -22,6 +22,22 @@ inline std::string compress_gzip(std::string_view content) {
   return frame;
 }
 
+// Returns the members that bgzip would write, with the empty one at the end.
+inline std::vector<std::string> compress_bgzip(std::string_view content, size_t member_bytes) {
+  constexpr size_t kPlainHeaderBytes = 10;
+  constexpr std::string_view kHeader("\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0", 16);
+  std::vector<std::string> members;
+  for (size_t offset = 0; offset < content.size() + member_bytes; offset += member_bytes) {
+    const std::string body =
+        compress_gzip(content.substr(std::min(offset, content.size()), member_bytes))
+            .substr(kPlainHeaderBytes);
+    const size_t last_offset = kHeader.size() + body.size() + 1;
+    members.push_back(std::string(kHeader) + static_cast<char>(last_offset % 256) +
+                      static_cast<char>(last_offset / 256) + body);
+  }
+  return members;
+}
+
 inline std::string compress_zstd(std::string_view content) {
   std::string frame(ZSTD_compressBound(content.size()), '\0');
   frame.resize(ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), 1));

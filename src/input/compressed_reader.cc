@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "base/s3_url.h"
 #include "input/frame_index.h"
 #include "input/record_framing.h"
 #include "proto/input_file.h"
@@ -158,6 +159,7 @@ Status CompressedReader::open_extent(int extent_index, HashChecker* hash_checker
                                      const std::function<Status()>& on_skipped) {
   const proto::Extent& extent = extents_[extent_index];
   location_ = &locations_[extent_index];
+  starts_file_ = extent.offset_bytes() == 0;
   file_ = extent.file();
   file_.set_size_bytes(UINT64_MAX);
   stream_.emplace(extent.file(), location_->start, *prefetcher_, extent_index,
@@ -176,18 +178,23 @@ Status CompressedReader::open_extent(int extent_index, HashChecker* hash_checker
   stream_->set_hash_checker(hash_checker);
   if (!location_->decoder_state.empty()) {
     RS_RETURN_IF_ERROR(stream_->restore_decoder_state(location_->decoder_state));
+  } else if (file_.compression() == proto::COMPRESSION_GZIP && !starts_file_ &&
+             !options_.is_sample) {
+    RS_RETURN_IF_ERROR(
+        stream_->skip_bgzip_members(file_.header_bytes() + extent.offset_bytes(), on_skipped));
   }
+  if (extent.size_bytes() > 0 && !options_.is_sample) stream_->require_stated_sizes();
   if (options_.checkpoint_interval_bytes > 0) {
     stream_->set_restart_callback(
         options_.checkpoint_interval_bytes,
         std::bind_front(&CompressedReader::report_checkpoint, this, extent_index));
   }
 
-  if (options_.checks_headers && file_.header_bytes() > 0 && extent.offset_bytes() == 0) {
+  const uint64_t start_offset = stream_->get_decoded_position().content_offset;
+  if (options_.checks_headers && file_.header_bytes() > 0 && starts_file_) {
     RS_ASSIGN_OR_RETURN(const std::string_view head, stream_->peek_content(kSignatureBytes));
     RS_RETURN_IF_ERROR(check_signature(file_, head));
   }
-  const uint64_t start_offset = location_->start.position.content_offset;
   const uint64_t header_end = std::max(file_.header_bytes(), start_offset);
   uint64_t distance_bytes = file_.header_bytes() + extent.offset_bytes() - header_end;
   if (options_.is_sample) {
@@ -226,7 +233,13 @@ Status CompressedReader::check_end() {
                     location_->last_frame_start.position.compressed_offset,
                     location_->last_frame_start.position.content_offset));
   }
-  if (!next_bytes.empty()) return {};
+  if (!next_bytes.empty()) {
+    return has_ended() && !options_.is_sample ? stream_->finish_bgzip_member() : Status();
+  }
+  // An object's version shows every change.
+  if (starts_file_ && !is_s3_url(file_.url())) {
+    file_.set_stored_checksum(stream_->get_stored_checksum());
+  }
   const uint64_t content_bytes = stream_->get_decoded_position().content_offset;
   if (content_bytes == 0) {
     file_.clear_header_bytes();

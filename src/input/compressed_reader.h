@@ -4,6 +4,9 @@
 // ends within such a file confirms that a frame starts exactly where the table lists the one for
 // its end, and the table's checksums up to there. So the contiguous extents of a file read its true
 // content, or one of them fails. An extent with a checkpoint starts there, and confirms no table.
+//
+// Likewise, an extent of a bgzip file follows the members' stated sizes to its start, and one that
+// ends within the file confirms those of every member that it has entered.
 #pragma once
 
 #include <cstddef>
@@ -78,6 +81,7 @@ class CompressedReader {
   std::optional<Prefetcher> prefetcher_;
 
   const Location* location_ = nullptr;
+  bool starts_file_ = false;
   proto::InputFile file_;
   std::optional<ContentStream> stream_;
   uint64_t remaining_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/sizes.h"
+#include "input/bgzip_members.h"
 #include "input/input_errors.h"
 #include "proto/input_file.h"
 #include "storage/extents.h"
@@ -87,6 +88,27 @@ Status ContentStream::skip_content(uint64_t size_bytes, absl::FunctionRef<Status
   return {};
 }
 
+Status ContentStream::skip_bgzip_members(uint64_t content_offset,
+                                         absl::FunctionRef<Status()> on_skipped) {
+  BgzipScanner scanner(file_, prefetcher_, request_index_);
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const std::optional<StreamPosition> next, scanner.find_next_member());
+    if (!next || next->content_offset > content_offset) return {};
+    position_ = *next;
+    frame_offset_ = position_.compressed_offset;
+    RS_RETURN_IF_ERROR(on_skipped());
+  }
+}
+
+Status ContentStream::finish_bgzip_member() {
+  if (decoder_->is_at_boundary() || !decoder_->get_stated_frame_bytes()) return {};
+  std::vector<std::byte> buffer(4 * kKiB);
+  for (const uint64_t offset = frame_offset_; frame_offset_ == offset;) {
+    RS_RETURN_IF_ERROR(decode_content(buffer).status());
+  }
+  return {};
+}
+
 Result<std::string_view> ContentStream::peek_content(size_t size_bytes) {
   const size_t peeked_bytes = peeked_content_.size();
   peeked_content_.resize(std::max(size_bytes + file_.trailer_bytes(), peeked_bytes));
@@ -125,6 +147,7 @@ Result<size_t> ContentStream::decode_content(std::span<std::byte> buffer) {
       return report_decoder_error(status);
     }
     const std::span<const std::byte> stored_bytes = input_.first(input_bytes - input.size());
+    stored_hasher_.add_bytes(stored_bytes);
     if (hash_checker_ != nullptr) hash_checker_->add_bytes(stored_bytes);
     if (file_.compression() == proto::COMPRESSION_ZSTD) {
       frame_checksums_.add_bytes(stored_bytes,
@@ -146,6 +169,14 @@ Result<size_t> ContentStream::decode_content(std::span<std::byte> buffer) {
 Status ContentStream::end_frame() {
   if (const Status status = frame_checksums_.end_frame(); !status.ok()) {
     return make_malformed_error(file_, "the zstd stream is corrupt: " + get_message(status));
+  }
+  const uint64_t frame_bytes = position_.compressed_offset - frame_offset_;
+  const uint64_t stated_bytes = decoder_->get_stated_frame_bytes().value_or(frame_bytes);
+  if (requires_stated_sizes_ && stated_bytes != frame_bytes) {
+    return make_malformed_error(
+        file_, fmt::format("the bgzip member at compressed_offset_bytes={} has size_bytes={}, but "
+                           "states size_bytes={}; decompress and compress the file again",
+                           frame_offset_, frame_bytes, stated_bytes));
   }
   frame_offset_ = position_.compressed_offset;
   frame_start_.clear();

@@ -19,6 +19,7 @@
 #include "input/hash_checker.h"
 #include "input/prefetcher.h"
 #include "proto/job.pb.h"
+#include "sort/byte_hash.h"
 
 namespace rangesort::input {
 
@@ -39,6 +40,14 @@ class ContentStream {
   // Discards up to `size_bytes`, calling `on_skipped` meanwhile, whose error it returns.
   Status skip_content(uint64_t size_bytes, absl::FunctionRef<Status()> on_skipped);
 
+  // Moves to the last member of bgzip that starts at or before `content_offset`, if the stated
+  // sizes are true. Call it first, at the start of the file. `on_skipped` is as above.
+  Status skip_bgzip_members(uint64_t content_offset, absl::FunctionRef<Status()> on_skipped);
+  // Makes it an error if a member of bgzip has another size than it states.
+  void require_stated_sizes() { requires_stated_sizes_ = true; }
+  // Verifies the rest of an unfinished member of bgzip. Call it last.
+  Status finish_bgzip_member();
+
   // Returns what read_content will return next, valid until then: at least `size_bytes`, unless the
   // file ends first.
   Result<std::string_view> peek_content(size_t size_bytes);
@@ -54,6 +63,8 @@ class ContentStream {
   void set_hash_checker(HashChecker* checker) { hash_checker_ = checker; }
   // Includes what peek_content has returned, and up to the size of the trailer beyond that.
   StreamPosition get_decoded_position() const { return position_; }
+  // Of the stored bytes from the start to that position.
+  uint64_t get_stored_checksum() const { return stored_hasher_.get_hash(); }
 
  private:
   Result<size_t> decode_content(std::span<std::byte> buffer);
@@ -76,7 +87,9 @@ class ContentStream {
   uint64_t restart_interval_bytes_ = 0;
   uint64_t next_restart_offset_ = UINT64_MAX;  // In the content.
   compression::FrameChecksums frame_checksums_;
+  bool requires_stated_sizes_ = false;
   HashChecker* hash_checker_ = nullptr;
+  sort::ByteHasher stored_hasher_;
 };
 
 // Returns `size_bytes` from `offset_bytes` after the header of a raw or compressed file, or fewer

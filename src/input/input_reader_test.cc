@@ -1,5 +1,6 @@
 #include "input/input_reader.h"
 
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
 #include "base/sizes.h"
@@ -9,6 +10,7 @@
 namespace rangesort::input {
 namespace {
 
+using compression::compress_bgzip;
 using compression::compress_gzip;
 using compression::compress_seekable;
 using compression::compress_zstd;
@@ -157,6 +159,60 @@ TEST_F(InputReaderTest, PartOfASeekableFileReadsNoEarlierFrame) {
       read_extents({storage::make_extent(files_.write_file("a.zst", bytes), 150'000, 0)}).front();
   EXPECT_EQ(part.status, Status());
   EXPECT_TRUE(part.records == records_.substr(150'000));
+}
+
+TEST_F(InputReaderTest, PartsOfABgzipFileGiveItsContent) {
+  const std::string content = "header" + records_ + "end";
+  const auto compress = [](std::string_view part) {
+    return absl::StrJoin(compress_bgzip(part, kFrameBytes), "");
+  };
+  for (const std::string& bytes :
+       {compress(content), compress(content.substr(0, 75'006)) + compress(content.substr(75'006)),
+        compress(content.substr(0, 90'000)) + compress_gzip(content.substr(90'000))}) {
+    const proto::InputFile file = files_.write_file("a.gz", bytes, 6, 3);
+    for (const size_t part_record_count : {100, 750, 1000, 2000}) {
+      EXPECT_TRUE(read_parts(file, 4, part_record_count).value() == records_);
+    }
+  }
+}
+
+TEST_F(InputReaderTest, PartOfABgzipFileInflatesNoEarlierMember) {
+  std::vector<std::string> members = compress_bgzip(records_, kFrameBytes);
+  for (std::string& member : std::span(members).first(14)) member[100] ^= 1;
+  const proto::InputFile file = files_.write_file("a.gz", absl::StrJoin(members, ""));
+  const ExtentResult part = read_extents({storage::make_extent(file, 150'000, 0)}).front();
+  EXPECT_EQ(part.status, Status());
+  EXPECT_TRUE(part.records == records_.substr(150'000));
+  EXPECT_TRUE(is_malformed_input(read_parts(file, 2, 1500).status()));
+}
+
+TEST_F(InputReaderTest, FalseBgzipSizeGivesTheTrueContentOrAMalformedFile) {
+  constexpr size_t kMemberBytes = 10'000;  // A lost member keeps the framing.
+  const std::vector<std::string> members = compress_bgzip(records_, kMemberBytes);
+  const auto add_to_field = [](std::string& member, size_t offset, size_t increment) {
+    uint16_t value = 0;
+    std::memcpy(&value, &member[offset], sizeof value);
+    value += increment;
+    std::memcpy(&member[offset], &value, sizeof value);
+  };
+  for (size_t index = 0; index + 1 < members.size(); ++index) {
+    std::array<std::string, 4> edited;
+    edited.fill(members[index]);
+    add_to_field(edited[0], 16, members[index + 1].size());
+    add_to_field(edited[1], 16, -100);
+    add_to_field(edited[2], members[index].size() - 4, kTestRecordSize);
+    add_to_field(edited[3], members[index].size() - 4, -kMemberBytes);
+    for (const std::string& member : edited) {
+      std::vector<std::string> damaged = members;
+      damaged[index] = member;
+      const proto::InputFile file = files_.write_file("a.gz", absl::StrJoin(damaged, ""));
+      for (const size_t part_record_count : {600, 650}) {
+        const Result<std::string> records = read_parts(file, 5, part_record_count);
+        EXPECT_TRUE(records.ok() ? *records == records_ : is_malformed_input(records.status()))
+            << "index=" << index;
+      }
+    }
+  }
 }
 
 TEST_F(InputReaderTest, ExtentWithACheckpointReadsNoEarlierByte) {

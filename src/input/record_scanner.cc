@@ -41,6 +41,9 @@ Status RecordScanner::add_records(const RecordBlock& block) {
 void RecordScanner::end_extent(int extent_index, const proto::InputFile& file) {
   split_.mutable_contents(extent_index)->set_header_bytes(file.header_bytes());
   split_.mutable_contents(extent_index)->set_trailer_bytes(file.trailer_bytes());
+  if (file.has_stored_checksum()) {
+    split_.mutable_contents(extent_index)->set_stored_checksum(file.stored_checksum());
+  }
   // The extents of such a split are whole files, and the coordinator keeps a digest of each.
   if (split_.contents_size() > 1 && split_.contents(extent_index).has_digest()) {
     provenance::finish_digest(*split_.mutable_contents(extent_index)->mutable_digest());

@@ -9,6 +9,7 @@
 
 #include "base/parallel.h"
 #include "base/sizes.h"
+#include "input/bgzip_members.h"
 #include "input/content_stream.h"
 #include "input/frame_index.h"
 #include "output/block_checksums.h"
@@ -30,6 +31,11 @@ constexpr size_t kMaxSamplesPerFile = 16;
 constexpr uint64_t kSampleBufferBytes = 512 * kKiB;
 // A file below this fraction of the input is never the last task of even 4,000 workers.
 constexpr uint64_t kMaxDividedFileCount = 4000;
+// Each part of a bgzip file also reads the stored bytes before it. So only a file that would delay
+// the job is divided: into parts of a sixteenth of the input, and into at most eight.
+constexpr uint64_t kMaxBgzipPartCount = 8;
+constexpr uint64_t kBgzipPartsPerInput = 16;
+constexpr uint64_t kMinBgzipPartBytes = 2 * kMiB;
 // No store holds more in one file, and sums of larger sizes could overflow.
 constexpr uint64_t kMaxFileBytes = uint64_t{1} << 46;
 
@@ -133,6 +139,22 @@ Result<bool> read_seek_tables(std::span<proto::InputFile* const> files, uint32_t
   return has_any_table.load();
 }
 
+Status divide_bgzip_files(const Files& gzip_files, uint64_t total_bytes) {
+  const uint64_t part_bytes = std::max(total_bytes / kBgzipPartsPerInput, kMinBgzipPartBytes);
+  Files files;
+  std::ranges::copy_if(gzip_files, std::back_inserter(files), [&](const proto::InputFile* file) {
+    return file->compressed_bytes() >= 2 * part_bytes;
+  });
+  return run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    proto::InputFile& file = *files[index];
+    const Result<bool> is_bgzip = has_bgzip_header(file);
+    if (is_bgzip.value_or(false)) {
+      file.set_frame_count(std::min(file.compressed_bytes() / part_bytes, kMaxBgzipPartCount));
+    }
+    return keep_outage(is_bgzip.status());
+  });
+}
+
 }  // namespace
 
 Status estimate_sizes(const proto::JobRequest& request, std::vector<proto::InputFile>& files) {
@@ -152,6 +174,9 @@ Status estimate_sizes(const proto::JobRequest& request, std::vector<proto::Input
     }
   }
   RS_RETURN_IF_ERROR(extrapolate_sizes(groups, record_size));
+  if (!request.has_text_format()) {
+    RS_RETURN_IF_ERROR(divide_bgzip_files(groups[proto::COMPRESSION_GZIP], total_bytes));
+  }
 
   std::ranges::stable_sort(large_files, std::greater(), &proto::InputFile::compressed_bytes);
   const size_t first_count = std::min(large_files.size(), kMaxSampledFileCount);

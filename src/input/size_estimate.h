@@ -9,8 +9,8 @@
 namespace rangesort::input {
 
 // Gives each of the listed `files` that has is_size_estimated a size_bytes of whole records, and
-// each seekable file that is worth dividing a frame_count. Takes less than 64 MiB whatever the
-// files hold. Only an outage of the storage is an error: maps report bad files.
+// each seekable or bgzip file that is worth dividing a frame_count. Takes less than 64 MiB whatever
+// the files hold. Only an outage of the storage is an error: maps report bad files.
 Status estimate_sizes(const proto::JobRequest& request, std::vector<proto::InputFile>& files);
 
 }  // namespace rangesort::input

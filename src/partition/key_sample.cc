@@ -169,7 +169,9 @@ void KeySample::append_split_extents(uint32_t split_index, Extents& extents) con
       if (std::exchange(previous_source, &source) != &source || !is_compressed) {
         proto::Extent& extent = *extents.Add();
         *extent.mutable_file() = source.file();
-        const bool is_seekable = !is_compressed || source.file().frame_count() > 1;
+        const bool is_seekable =
+            !is_compressed || (source.file().compression() == proto::COMPRESSION_ZSTD &&
+                               source.file().frame_count() > 1);
         extent.set_offset_bytes(source.offset_bytes() +
                                 (is_seekable ? (position - *(next_start - 1)) * record_size : 0));
       }

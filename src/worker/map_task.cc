@@ -6,6 +6,7 @@
 #include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "input/record_scanner.h"
+#include "input/stored_checksums.h"
 #include "proto/input_file.h"
 #include "worker/input_memory.h"
 #include "worker/run_sorter.h"
@@ -169,6 +170,20 @@ Status verify_divided_file(MapState& state, const InputMemory& memory) {
   return {};
 }
 
+Status hash_stored_bytes(MapState& state, const InputMemory& memory) {
+  state.context.set_activity(Activity::kInputRead);
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> checksums,
+      attach_failure_cause(input::compute_stored_checksums(
+                               state.extents, memory.decompression.buffer,
+                               std::bind_front(&TaskContext::set_progress, &state.context)),
+                           ErrorSource::kInput));
+  for (const uint64_t checksum : checksums) {
+    state.result.mutable_split()->add_contents()->set_stored_checksum(checksum);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
@@ -197,6 +212,7 @@ Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
   RS_RETURN_IF_ERROR(execute_with_input_memory(
       state.extents, resources.arena, context,
       [&](const InputMemory& memory) {
+        if (task.hashes_stored_bytes()) return hash_stored_bytes(state, memory);
         if (!state.extents.empty()) RS_RETURN_IF_ERROR(verify_divided_file(state, memory));
         return map_split(state, memory, /*end_fraction=*/1);
       },

@@ -1,6 +1,7 @@
 """Some writers leave a version unchanged, so input is read twice if it is recent, or on a mount
 that hides writes."""
 
+import gzip
 import mmap
 import os
 import tempfile
@@ -115,6 +116,34 @@ def test_files_between_two_changed_files_are_not_mapped_again(cluster, path):
     maps = cluster.run_job(job)["maps"]
     check_output(job, is_cleaned_up=False)
     assert 0 < maps["reruns"] < maps["total"]
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_gzip_file_is_mapped_again_only_if_its_stored_bytes_differ(cluster, path, is_rewritten):
+    directory = Path(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    records = make_records(30_000)
+    old_records = records.copy()
+    if is_rewritten:
+        old_records[-1] = make_records(1, seed=9)[0]
+    path.with_name("a.gz").write_bytes(gzip.compress(records[:1000].tobytes()))
+    path.with_name("b.gz").symlink_to(directory / "b.gz")
+    # Level 0 gives both versions the same size.
+    old_content, content = (gzip.compress(version[1000:].tobytes(), compresslevel=0, mtime=0)
+                            for version in (old_records, records))
+    job = Job(cluster.storage, records, ("input",))
+    cluster.start(1, faults="second_read.start=sleep:0")
+    with open(directory / "b.gz", "w+b") as file:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = old_content
+            change_time = os.fstat(file.fileno()).st_ctime_ns
+            cluster.run_client("submit", "--prepare", *job.get_options())
+            mapping[:] = content
+            assert os.fstat(file.fileno()).st_ctime_ns == change_time
+    maps = cluster.run_job(job)["maps"]
+    check_output(job, is_cleaned_up=False)
+    assert cluster.count_faults("second_read.start") > 0
+    assert maps["reruns"] == int(is_rewritten)
 
 
 def test_read_errors_of_one_host_are_no_change(cluster):

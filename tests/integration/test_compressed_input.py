@@ -68,13 +68,13 @@ def test_many_small_files_are_sorted(cluster):
 
 
 @pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst", "bgzip.gz", "seekable.zst"])
-def test_one_large_file_is_divided_only_by_a_seek_table(cluster, name):
+def test_one_large_file_is_divided_only_if_it_states_its_frames(cluster, name):
     cluster.start(3, memory="16MiB")
     # The start of sorted input is the worst sample.
     records = sort_records(make_compressible_records(400_000), "0:20")
     job = create_compressed_job(cluster.storage, records, [name], "--ranges", 9)
     map_count = run_sort(cluster, job)["maps"]["total"]
-    assert map_count > 6 if name == "seekable.zst" else map_count == 1
+    assert map_count in {"seekable.zst": range(7, 1000), "bgzip.gz": range(4, 9)}.get(name, [1])
 
 
 @pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst"])

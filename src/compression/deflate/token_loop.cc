@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/avx2.h"
+
 namespace rangesort::compression {
 namespace {
 
@@ -177,9 +179,8 @@ class TokenDecoder {
   }
 }
 
-[[gnu::target("avx2,bmi,bmi2")]] void decode_tokens_with_avx2(const BlockCodes& codes,
-                                                              BitReader& reader,
-                                                              InflateOutput& output) {
+RS_AVX2 void decode_tokens_with_avx2(const BlockCodes& codes, BitReader& reader,
+                                     InflateOutput& output) {
   decode_tokens(codes, reader, output);
 }
 
@@ -190,9 +191,7 @@ void decode_tokens_portably(const BlockCodes& codes, BitReader& reader, InflateO
 }
 
 TokenLoop select_token_loop() {
-  const bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
-                        __builtin_cpu_supports("bmi2");
-  return has_avx2 ? decode_tokens_with_avx2 : decode_tokens_portably;
+  return has_avx2() ? decode_tokens_with_avx2 : decode_tokens_portably;
 }
 
 }  // namespace rangesort::compression

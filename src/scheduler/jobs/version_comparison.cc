@@ -1,5 +1,7 @@
 #include "scheduler/jobs/version_comparison.h"
 
+#include <algorithm>
+
 #include "base/file_version.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
@@ -75,7 +77,14 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_second_read()
            (seconds > 0 && convert_to_instant(1000 * seconds) >=
                                convert_to_instant(start_unix_ms) - kPolicy.max_write_duration);
   };
-  return select_extents(proto::PinnedInputs(job), may_have_changed);
+  std::vector<Comparison> comparisons = select_extents(proto::PinnedInputs(job), may_have_changed);
+  for (Comparison& comparison : comparisons) {
+    const proto::MappedSplit mapped = unpack_mapped_split(comparison);
+    comparison.compares_stored_bytes = std::ranges::all_of(
+        comparison.extent_indexes,
+        [&](int index) { return mapped.contents(index).has_stored_checksum(); });
+  }
+  return comparisons;
 }
 
 std::vector<VersionComparison::Comparison> VersionComparison::select_extents(
@@ -94,6 +103,10 @@ std::vector<VersionComparison::Comparison> VersionComparison::select_extents(
     if (!comparison.extents.empty()) comparisons.push_back(std::move(comparison));
   }
   return comparisons;
+}
+
+proto::MappedSplit VersionComparison::unpack_mapped_split(const Comparison& comparison) const {
+  return proto::unpack_contents(job_.job.mapped_splits().at(comparison.split->id()));
 }
 
 uint64_t VersionComparison::get_size_bytes(uint32_t index) const {
@@ -115,6 +128,7 @@ TaskSet::Policy VersionComparison::create_policy() {
                     create_map_task(job_.job, *comparison.split, comparison.extents);
                 task.mutable_map()->set_writes_no_runs(true);
                 task.mutable_map()->set_is_second_read(is_second_read_);
+                task.mutable_map()->set_hashes_stored_bytes(comparison.compares_stored_bytes);
               },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
@@ -130,15 +144,15 @@ TaskSet::Policy VersionComparison::create_policy() {
 
 void VersionComparison::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
   const Comparison& comparison = comparisons_[attempt.identity.index()];
-  const proto::MappedSplit sealed =
-      proto::unpack_contents(job_.job.mapped_splits().at(comparison.split->id()));
+  const proto::MappedSplit sealed = unpack_mapped_split(comparison);
   for (int index = 0; index < comparison.extents.size(); ++index) {
     const proto::MappedSplit::Content& expected = sealed.contents(comparison.extent_indexes[index]);
     const proto::MappedSplit::Content& found = result.split().contents(index);
-    if (found.size_bytes() != expected.size_bytes() ||
-        !provenance::is_same_content(found.digest(), expected.digest())) {
-      changed_indexes_.insert(comparison.file_indexes[index]);
-    }
+    const bool is_equal = comparison.compares_stored_bytes
+                              ? found.stored_checksum() == expected.stored_checksum()
+                              : found.size_bytes() == expected.size_bytes() &&
+                                    provenance::is_same_content(found.digest(), expected.digest());
+    if (!is_equal) changed_indexes_.insert(comparison.file_indexes[index]);
   }
   tasks_.set_need(attempt.identity.index(), Need::kNone);
 }

@@ -18,7 +18,7 @@ class VersionComparison final : public Stage {
  public:
   VersionComparison(ExecutionContext& job, const std::vector<proto::InputFile>& modified_files);
   // The second read before the seal: compares the recently changed files at their pinned versions.
-  // It does not count as repeated work.
+  // It does not count as repeated work, and decompresses no file whose stored checksum is known.
   explicit VersionComparison(ExecutionContext& job);
 
   TaskSet* find_tasks() override { return &tasks_; }
@@ -44,6 +44,7 @@ class VersionComparison final : public Stage {
     partition::Extents extents;
     std::vector<uint32_t> file_indexes;
     std::vector<int> extent_indexes;  // In the split.
+    bool compares_stored_bytes = false;
   };
 
   // Returns whether to compare a file's extent in a split, and may set the file's version.
@@ -54,6 +55,7 @@ class VersionComparison final : public Stage {
   std::vector<Comparison> plan_second_read() const;
   std::vector<Comparison> select_extents(const proto::PinnedInputs& inputs,
                                          const FileSelector& select_file) const;
+  proto::MappedSplit unpack_mapped_split(const Comparison& comparison) const;
   void require_tasks();
   TaskSet::Policy create_policy();
   uint64_t get_size_bytes(uint32_t index) const;
