@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/logging.h"
@@ -20,6 +22,17 @@ TaskMemory get_task_memory(const proto::Task& task, TaskMemory memory) {
   if (task.memory_bytes() > 0) memory.memory_bytes = task.memory_bytes();
   if (task.output_buffer_bytes() > 0) memory.output_buffer_bytes = task.output_buffer_bytes();
   return memory;
+}
+
+// A stream is one map, however large it is. Maps that share CPUs finish together if the weight of
+// each is proportional to its size. Threads inherit the increment. See journal/long-streams.md.
+int choose_nice_increment(const proto::MapTask& task) {
+  constexpr float kWeightFactorPerIncrement = 1.25;
+  // A larger one gains nothing, and other programs would starve small maps.
+  constexpr float kMaxIncrement = 6;
+  const float factor = std::max(1.0F, task.largest_split_factor());
+  return static_cast<int>(
+      std::min(kMaxIncrement, std::log(factor) / std::log(kWeightFactorPerIncrement)));
 }
 
 }  // namespace
@@ -82,6 +95,7 @@ Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& resul
     return execute_storage_task(task, resources_.arena, context, result);
   }
   if (running.run_set != nullptr) {
+    std::ignore = ::nice(choose_nice_increment(task.map()));
     return execute_map_task(task.map(), *running.run_set, resources_, context, result);
   }
   if (running.job == nullptr) {

@@ -24,6 +24,8 @@ struct Attempt {
   WorkerIndex worker_index = 0;
   GroupId group_id = 0;
   TaskMemory memory;  // Zero stands for an equal share; see proto::Task.
+  uint64_t spare_bytes =
+      0;  // Of the arena, which no other task gets so that this one can borrow it.
   Instant start_time;
   Instant abort_time;       // Not set for a stalled attempt, whose timeout has already passed.
   ProgressSample progress;  // The last increase.

@@ -71,6 +71,7 @@ TaskSet::Policy MapStage::create_policy() {
             const bool is_rerun = job_.job.mapped_splits().contains(get_entry(index).split.id());
             job_.statistics.record_start(attempt, is_rerun, is_backup);
             if (is_rerun || is_backup) attempt.repeated_bytes = get_task_bytes(index);
+            if (is_long_stream(index)) attempt.spare_bytes = attempt.memory.memory_bytes;
             if (insufficient_free_bytes_.contains(attempt.worker_index)) {
               record_insufficient_scratch(attempt.worker_index);
             }
@@ -135,6 +136,10 @@ void MapStage::fill_task(proto::Task& task) const {
   map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
   map.set_min_key(catalog_.choose_min_key());
+  if (!proto::is_sealed(job_.job)) {
+    map.set_largest_split_factor(static_cast<float>(catalog_.get_entry(0).size_bytes) /
+                                 static_cast<float>(std::max<uint64_t>(entry.size_bytes, 1)));
+  }
   map.set_needs_compression(needs_compression_);
   map.set_checks_input_if_full(checks_input_if_full(index));
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
@@ -155,6 +160,18 @@ void MapStage::fill_task(proto::Task& task) const {
   } else {
     for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) skip_if_stored(name);
   }
+}
+
+// Such a map would end last, unless it reads its next run while it sorts the previous one. See
+// journal/long-streams.md.
+bool MapStage::is_long_stream(uint32_t index) const {
+  const uint64_t size_bytes = get_task_bytes(index);
+  if (proto::is_sealed(job_.job) || size_bytes <= get_run_bytes(index)) return false;
+  uint64_t thread_count = 0;
+  for (const Worker& worker : job_.cluster.workers.get_workers()) {
+    if (worker.is_connected()) thread_count += worker.hello.thread_count();
+  }
+  return size_bytes * thread_count > job_.job.input_bytes();
 }
 
 uint64_t MapStage::get_run_bytes(uint32_t index) const {

@@ -100,6 +100,7 @@ class MapStage final : public Stage {
   const std::vector<RunName>& get_missing_names(uint32_t task_index) const;
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;
+  bool is_long_stream(uint32_t index) const;
   uint64_t get_run_bytes(uint32_t index) const;
   bool must_wait_for_scratch(const Worker& worker, uint32_t index) const;
   bool is_awaiting_departed_worker(uint32_t index) const;

@@ -33,7 +33,7 @@ void SlotAllocator::add_usage(const Worker& worker, const Attempt& attempt, Usag
   usage.reduce_count += kind == proto::REDUCE_TASK ? 1 : 0;
   usage.reserved_bytes += kind == proto::REDUCE_TASK && preempts_reducers(kind_)
                               ? attempt.memory.output_buffer_bytes
-                              : get_reserved_bytes(worker, attempt.memory);
+                              : get_reserved_bytes(worker, attempt.memory) + attempt.spare_bytes;
 }
 
 SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
