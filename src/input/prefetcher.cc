@@ -13,6 +13,8 @@ namespace {
 
 // Beyond its estimate, a request doubles with each read, from the size of one zstd block.
 constexpr uint64_t kMinExtensionBytes = 128 * kKiB;
+// MinIO reads and verifies whole blocks, so one that two requests share costs twice.
+constexpr uint64_t kStoreBlockBytes = kMiB;
 
 }  // namespace
 
@@ -62,7 +64,14 @@ Prefetcher::Pieces Prefetcher::plan_pieces(size_t request_index, uint64_t offset
     const uint64_t begin = index == request_index ? offset : request.begin_offset;
     const uint64_t end = std::min(request.expected_end_offset, request.file->compressed_bytes());
     if (begin >= end) continue;
-    pieces.push_back({index, begin, take_prefix(buffer, std::min(end - begin, buffer.size()))});
+    if (end - begin > buffer.size()) {
+      const uint64_t excess_bytes = (begin + buffer.size()) % kStoreBlockBytes;
+      const bool is_aligned = buffer.size() >= 2 * kStoreBlockBytes;
+      pieces.push_back(
+          {index, begin, buffer.first(buffer.size() - (is_aligned ? excess_bytes : 0))});
+      break;
+    }
+    pieces.push_back({index, begin, take_prefix(buffer, end - begin)});
   }
   return pieces;
 }
