@@ -15,9 +15,8 @@ using Outcome = FetchSchedule::Outcome;
 
 // Well below FetchTimeouts::max_observed_interval, so that an idle wait counts in full.
 constexpr auto kPollInterval = 100ms;
-// While a run has no holder that sends data. Its map waits this long for the reducer's memory, and
-// the reducer as long for the new location.
-constexpr auto kBlockedPollInterval = 5ms;
+// While a run has no holder that sends data, so that a new location is used promptly.
+constexpr auto kBlockedPollInterval = 20ms;
 constexpr auto kLogInterval = 1s;
 // What the least staging memory leaves beside the workspace and one block buffer.
 constexpr size_t kReceiveBufferBytes = 248 * kKiB;
@@ -55,10 +54,7 @@ class FetchClient::BatchFetch {
     schedule_.set_locations(request.locations->get_snapshot());
   }
 
-  ~BatchFetch() {
-    release_fan_out(/*kept_count=*/0);
-    if (has_met_lost_run_) client_.add_blocked_batches(-1);
-  }
+  ~BatchFetch() { release_fan_out(/*kept_count=*/0); }
 
   Result<FetchResult> fetch_slices() {
     while (!batch_.get_delivered_runs().is_complete()) {
@@ -117,9 +113,6 @@ class FetchClient::BatchFetch {
     const Clock::time_point now = Clock::now();
     if (now < next_check_time_) return false;
     const bool is_blocked = schedule_.is_blocked();
-    if (schedule_.has_run_without_holder() && !std::exchange(has_met_lost_run_, true)) {
-      client_.add_blocked_batches(1);
-    }
     poll_interval_ = is_blocked ? kBlockedPollInterval : kPollInterval;
     next_check_time_ = now + poll_interval_;
     if (const auto problem = schedule_.take_report()) client_.options_.report_problem(*problem);
@@ -224,7 +217,6 @@ class FetchClient::BatchFetch {
   Clock::time_point next_log_time_;
   uint64_t reported_count_ = 0;
   size_t permit_count_ = 0;
-  bool has_met_lost_run_ = false;
 };
 
 FetchClient::FetchClient(FetchClientOptions options, const net::ClusterSecret& secret,
@@ -234,11 +226,6 @@ FetchClient::FetchClient(FetchClientOptions options, const net::ClusterSecret& s
       limits_(options_.serving_bytes, net::raise_open_file_limit()),
       pool_(secret, limits_.get_persistent_connection_count()),
       fan_out_permits_(static_cast<ptrdiff_t>(limits_.get_fan_out_permit_count())) {}
-
-void FetchClient::add_blocked_batches(int count) {
-  const MutexLock lock(&mutex_);
-  options_.report_blocked_count(blocked_count_ += count);
-}
 
 Result<FetchResult> FetchClient::fetch_batch(const BatchRequest& request) {
   pool_.close_expired_streams();

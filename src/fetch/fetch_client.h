@@ -8,7 +8,6 @@
 #include <span>
 #include <string>
 
-#include "base/mutex.h"
 #include "base/status.h"
 #include "fetch/batch.h"
 #include "fetch/disk_sweep.h"
@@ -27,8 +26,6 @@ struct FetchClientOptions {
   uint32_t max_batch_count = 1;  // The largest number of concurrent fetch_batch calls.
   // Called on a thread inside fetch_batch, about once a second while a holder is unreachable.
   std::function<void(const proto::FetchProblem&)> report_problem;
-  // Gets each new number of the batches that have met a run without a holder. Must not block.
-  std::function<void(uint32_t count)> report_blocked_count = [](uint32_t) {};
 };
 
 struct BatchRequest {
@@ -38,7 +35,7 @@ struct BatchRequest {
   Batch* batch = nullptr;
   double stored_fraction = 1;    // The expected size of blocks, divided by that of their records.
   std::span<std::byte> staging;  // At least 640 KiB; free again once fetch_batch returns.
-  // Both are polled on the calling thread at least every 100 ms. should_yield is polled only while
+  // Both are polled on the calling thread about every 100 ms. should_yield is polled only while
   // some run has no holder that sends data.
   std::function<bool()> is_cancelled;
   std::function<bool()> should_yield;
@@ -67,8 +64,6 @@ class FetchClient {
  private:
   class BatchFetch;
 
-  void add_blocked_batches(int count);
-
   const FetchClientOptions options_;
   DiskSweep& local_sweep_;
   const FetchLimits limits_;
@@ -77,8 +72,6 @@ class FetchClient {
   FetchConnectionPool pool_;
   std::counting_semaphore<> fan_out_permits_;  // Each allows fan_out_count_ requests.
   std::atomic<uint64_t> batch_count_ = 0;
-  Mutex mutex_;  // Orders the reports.
-  int blocked_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace rangesort::fetch

@@ -81,7 +81,6 @@ class FetchSchedule {
 
   // Returns whether some run has no holder that sends data.
   bool is_blocked() const;
-  bool has_run_without_holder() const { return has_unassigned_run_; }
 
   // Returns the unreachable holders that the batch waits for, if a report of them is due.
   std::optional<proto::FetchProblem> take_report();

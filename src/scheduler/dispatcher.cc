@@ -53,10 +53,6 @@ void Dispatcher::handle_worker_message(SessionId session_id, const proto::Worker
     worker->heartbeat = message.heartbeat();
     return cluster_.attempts.store_progress(*worker, message.heartbeat());
   }
-  if (message.has_blocked_reduce_count()) {
-    if (message.blocked_reduce_count() > worker->blocked_reduce_count) ++cluster_.capacity_version;
-    worker->blocked_reduce_count = message.blocked_reduce_count();
-  }
   if (message.has_deletions_done() && worker->deletions.open_request_count > 0) {
     --worker->deletions.open_request_count;
     worker->deletions.answer_time = context_.get_now();

@@ -187,13 +187,7 @@ Status WorkerService::create_components() {
       fetch::FetchClientOptions{.worker_id = scratch_->get_worker_id(),
                                 .serving_bytes = layout.serving_bytes,
                                 .max_batch_count = layout.slot_count,
-                                .report_problem = report_fetch_problem,
-                                .report_blocked_count =
-                                    [this](uint32_t count) {
-                                      proto::WorkerMessage message;
-                                      message.set_blocked_reduce_count(count);
-                                      outbox_.add_message(std::move(message));
-                                    }},
+                                .report_problem = report_fetch_problem},
       secret_, *sweep_);
   executor_ = std::make_unique<TaskExecutor>(
       WorkerResources{*scratch_,

@@ -23,7 +23,6 @@ class ModelFetch {
   int64_t advance_transfers();
   double get_progress() const;
   bool is_blocked() const { return schedule_.is_blocked(); }
-  bool has_run_without_holder() const { return schedule_.has_run_without_holder(); }
   // Adds the holders that it has asked and cannot reach.
   void find_unreachable_holders(std::set<Node>& nodes) const;
   std::vector<Record> merge_slices();

@@ -311,7 +311,6 @@ Result<bool> ModelTask::try_write_batch(int begin_index, int end_index,
   ModelFetch& fetch = fetch_.emplace(world_, worker_, *job_, interval);
   for (int64_t delay_ms = 0; (delay_ms = fetch.advance_transfers()) > 0;) {
     progress_ = initial_progress + half_share * fetch.get_progress();
-    if (fetch.has_run_without_holder()) set_blocked(true);
     if (arena.awaited_map_bytes > arena.free_bytes && fetch.is_blocked()) {
       world_.record_event("memory_yielded");
       progress_ = initial_progress;
@@ -320,7 +319,6 @@ Result<bool> ModelTask::try_write_batch(int begin_index, int end_index,
     }
     RS_RETURN_IF_ERROR(sleep_for(delay_ms));
   }
-  set_blocked(false);
   progress_ = initial_progress + half_share;
   const std::vector<Record> records = fetch.merge_slices();
   fetch_.reset();
@@ -380,15 +378,7 @@ Status ModelTask::acquire_memory() {
   return status;
 }
 
-void ModelTask::set_blocked(bool is_blocked) {
-  if (std::exchange(is_blocked_, is_blocked) == is_blocked) return;
-  proto::WorkerMessage message;
-  message.set_blocked_reduce_count(worker_.get_arena().blocked_reduce_count += is_blocked ? 1 : -1);
-  worker_.send_message(message);
-}
-
 void ModelTask::release_memory() {
-  set_blocked(false);
   if (std::exchange(has_memory_, false)) worker_.get_arena().free_bytes += task_.memory_bytes();
 }
 

@@ -57,7 +57,6 @@ class ModelTask {
   // Returns the version that the write gave the file.
   Result<std::string> finish_upload(const std::vector<Record>& output);
 
-  void set_blocked(bool is_blocked);
   Status check_scratch_space(uint64_t size_bytes);
   Status acquire_memory();
   void release_memory();
@@ -79,7 +78,6 @@ class ModelTask {
   bool is_retrying_storage_ = false;
   bool has_cuts_ = false;
   bool has_memory_ = false;
-  bool is_blocked_ = false;
   bool is_upload_sent_ = false;
   double progress_ = 0;    // Before the current step.
   double step_share_ = 0;  // Of the current step in the whole task.

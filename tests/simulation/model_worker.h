@@ -65,7 +65,6 @@ class ModelWorker {
   struct Arena {
     uint64_t free_bytes = 0;
     uint64_t awaited_map_bytes = 0;
-    uint32_t blocked_reduce_count = 0;
   };
 
   ModelWorker(World& world, Node node, size_t host_index, uint64_t memory_bytes);

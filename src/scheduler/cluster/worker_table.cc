@@ -76,7 +76,6 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.heartbeat.set_other_disks_fraction(hello.other_disks_fraction());
   worker.session_id = session_id;
   worker.deletions = {};
-  worker.blocked_reduce_count = 0;
   worker.relocated_job_ids.clear();
   worker.failed_relocations.clear();
   worker.was_told_to_exit = false;

@@ -47,7 +47,6 @@ struct Worker {
   // The last job that was planned again because this worker's scratch was full or failing.
   std::string scratch_failure_job_id;
   RunDeletions deletions;
-  uint32_t blocked_reduce_count = 0;  // As in WorkerMessage.
   bool draining = false;
   std::set<std::string> relocated_job_ids;  // The stopped jobs that no longer delay its drain.
   std::map<std::string, FailedRelocation> failed_relocations;  // By job id.

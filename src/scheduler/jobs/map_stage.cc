@@ -191,8 +191,7 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const Health& health = job_.cluster.health.get_health(worker.index);
   // The new run would be lost from the start, and its map would run again.
   if (health.runs == Availability::kLost) return Rating::kSuspended;
-  if (must_wait_for_scratch(worker, index) || recovery_.awaits_other_worker(worker))
-    return Rating::kSuspended;
+  if (must_wait_for_scratch(worker, index)) return Rating::kSuspended;
   if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker) ||
       job_.cluster.health.get_serving().is_probe_hung(worker.index)) {
     return Rating::kLastResort;
@@ -303,7 +302,6 @@ void MapStage::handle_worker_joined(Worker& worker) {
 }
 
 void MapStage::handle_worker_lost(const Worker& worker) {
-  recovery_.handle_worker_lost(worker);
   runs_.remove_worker(worker.index);
   inventory_deadlines_.erase(worker.index);
   incomplete_inventories_.erase(worker.index);

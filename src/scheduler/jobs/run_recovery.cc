@@ -14,19 +14,6 @@ bool RunRecovery::follow_phase() {
   return std::exchange(are_runs_required_, are_required) != are_required;
 }
 
-void RunRecovery::handle_worker_lost(const Worker& worker) {
-  // A series of losses must not postpone the maps indefinitely.
-  if (job_.job.phase() == proto::REDUCE && !runs_.get_runs_on(worker.index).empty() &&
-      maps_.get_required_count() == 0) {
-    selection_end_time_ = job_.context.get_now() + kPolicy.heartbeat_interval;
-  }
-}
-
-bool RunRecovery::awaits_other_worker(const Worker& worker) const {
-  return job_.context.get_now() < selection_end_time_ &&
-         !maps_.get_slots().can_start_at_once(worker);
-}
-
 void RunRecovery::record_lost_copy(const Worker& holder, RunName name, const std::string& reason) {
   const std::string message =
       fmt::format("run_name={:016x} worker_id={}: {}", name, holder.get_id(), reason);

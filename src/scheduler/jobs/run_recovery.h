@@ -49,11 +49,6 @@ class RunRecovery {
   bool needs_holder(const Worker& worker) const;
   // Counts the loss of a copy by a holder that remains. Too many fail the job.
   void record_lost_copy(const Worker& holder, RunName name, const std::string& reason);
-  // Call before the run table drops the worker.
-  void handle_worker_lost(const Worker& worker);
-  // Whether a map should not yet go to `worker`, whose reducers would first finish their batches.
-  // Within moments of a loss, some others finish, or meet the lost run and yield their memory.
-  bool awaits_other_worker(const Worker& worker) const;
 
   Demand assess_split(uint32_t split_index);
   // Makes the segments of a mapped split tasks, if it has any, and none has failed.
@@ -94,7 +89,6 @@ class RunRecovery {
   bool are_runs_required_ = job_.job.phase() != proto::COMMIT;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.
   int last_accepted_count_ = 0;
-  Instant selection_end_time_;              // See awaits_other_worker.
   std::map<uint32_t, Division> divisions_;  // By split index.
   std::set<uint32_t> indivisible_indexes_;
   // A segment keeps its task from one division to the next, and so its one optional attempt.

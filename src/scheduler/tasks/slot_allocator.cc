@@ -44,21 +44,6 @@ SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
   return usage;
 }
 
-bool SlotAllocator::can_start_at_once(const Worker& worker) const {
-  uint32_t blocked_count = worker.blocked_reduce_count;
-  uint64_t used_bytes = get_reserved_bytes(worker, memory_);
-  for (const Attempt* attempt : cluster_.attempts.get_attempts_on(worker.index)) {
-    const proto::TaskKind kind = attempt->identity.kind();
-    if (kind == proto::REDUCE_TASK && blocked_count > 0) {
-      --blocked_count;
-      used_bytes += attempt->memory.output_buffer_bytes;
-    } else if (kind != proto::QUERY_TASK) {
-      used_bytes += get_reserved_bytes(worker, attempt->memory);
-    }
-  }
-  return used_bytes <= worker.hello.arena_bytes();
-}
-
 bool SlotAllocator::is_blocked(const Worker& worker, Duration timeout) const {
   Usage usage;
   bool has_hung_attempt = false;

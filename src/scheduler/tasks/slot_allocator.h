@@ -21,8 +21,6 @@ class SlotAllocator {
   // Whether the task fits the worker when it is idle.
   bool fits_arena(const Worker& worker) const;
   bool has_free_slot(const Worker& worker) const;
-  // Whether the task would get its memory without waiting for a reducer to finish a batch.
-  bool can_start_at_once(const Worker& worker) const;
   // Whether attempts that have hung for `timeout` leave no slot for the task.
   bool is_blocked(const Worker& worker, Duration timeout) const;
   // Returns the responsive workers with a free slot: least loaded first, then for maps those with

@@ -89,7 +89,6 @@ class TaskSet {
     return !required_queue_.empty() || !optional_queue_.empty() || !relocation_queue_.empty() ||
            !backup_queue_.empty();
   }
-  const SlotAllocator& get_slots() const { return slots_; }
   StragglerDetector& get_stragglers() { return stragglers_; }
 
   void assign_tasks();
