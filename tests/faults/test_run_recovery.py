@@ -76,6 +76,18 @@ def test_stream_without_checkpoints_is_read_once(cluster):
     stream.check_reruns(1)
 
 
+def test_stream_of_a_paused_holder_is_recomputed_in_segments(cluster):
+    stream = StreamJob(cluster).map_stream()
+    workers = stream.add_gated_workers(2)
+    stream.holder.pause()
+    stream.wait_for_blocked_maps(workers)
+    stream.map_gate.open()
+    stream.gate.open()
+    assert cluster.wait_for_job(stream.job_id)["maps"]["reruns"] == stream.run_count
+    stream.holder.resume()
+    stream.check_reruns(stream.run_count)
+
+
 def test_drain_moves_a_stream_in_segments(cluster):
     stream = StreamJob(cluster).map_stream()
     workers = stream.add_gated_workers(2)

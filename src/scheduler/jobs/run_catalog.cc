@@ -10,8 +10,8 @@
 namespace rangesort::scheduler {
 namespace {
 
-// The filter costs a map what the sorting and writing of a fifth of its records do.
-constexpr double kMinOmittedFraction = 0.25;
+// With fewer omitted records, the filter costs a map more than it saves: journal/run-recovery.md.
+constexpr double kMinOmittedFraction = 0.5;
 
 // Returns the number of ranges before the first that may have to be written.
 int count_finished_ranges(const proto::JobRecord& job) {
