@@ -31,6 +31,7 @@ One requirement remains. If a migration names both directories when a partition 
 |---|---|
 | A URL with a row needs no comparison by name. Its row was withdrawn, and the live content was under another extension. | Only a row with live records counts. |
 | A file that equals one of several files with its name is that one. It was another depot's correction. | The equal file's directory must be one that the command no longer names, and the command must have the other contents too. |
+| An equal file in another directory settles it, although the same directory had other content under another extension. | It does not. |
 
 A model tester's 41 user scenarios found three more:
 

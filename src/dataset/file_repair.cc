@@ -22,7 +22,7 @@ Status hash_first_records(const proto::InputFile& file, uint64_t offset_bytes, u
     }
     return Status();
   };
-  const Status status = input::visit_content(
+  Status status = input::visit_content(
       file, offset_bytes, uint64_t{provenance::kHeadRecordCount} * record_size, record, add_record);
   // An upload may start as a file of zeros.
   if (records.find_first_not_of('\0') != std::string::npos &&

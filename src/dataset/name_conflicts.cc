@@ -33,14 +33,15 @@ class ConflictFinder {
 
   Status find_conflicts(const std::function<bool(const SourceKey&)>& is_live) {
     if (view_.partition.tables().empty() && directories_.has_only_original_inputs()) return {};
-    RS_RETURN_IF_ERROR(visit_rows(view_.root_url, view_.partition, [&](proto::SourceRow row) {
-      const SourceKey key = get_source_key(row.original());
-      if (row.is_moved() || row.record_count() == 0 || !is_live(key)) {
-        sources_by_url_.erase(row.file().url());
-      } else {
-        sources_by_url_[row.file().url()] = key;
-      }
-    }));
+    RS_RETURN_IF_ERROR(
+        visit_rows(view_.root_url, view_.partition, [&](const proto::SourceRow& row) {
+          const SourceKey key = get_source_key(row.original());
+          if (row.is_moved() || row.record_count() == 0 || !is_live(key)) {
+            sources_by_url_.erase(row.file().url());
+          } else {
+            sources_by_url_[row.file().url()] = key;
+          }
+        }));
     for (const auto& [url, source] : sources_by_url_) {
       recorded_files_[get_name(url)].push_back({url, directories_.get_directory(url), &source});
       add_named_source(url, source);
@@ -111,6 +112,9 @@ class ConflictFinder {
       return find_equal_source(facts, *file.source) == nullptr;
     };
     const bool has_equal_file = !std::ranges::all_of(files, is_different);
+    const bool has_equal_variant = std::ranges::any_of(files, [&](const RecordedFile& file) {
+      return !is_different(file) && file.directory_url == directory_url;
+    });
     // If several depots use this name, the file has left a directory that the command no longer
     // names, and the command has the other depots' files too.
     const bool has_left = std::ranges::none_of(files, [&](const RecordedFile& file) {
@@ -119,8 +123,9 @@ class ConflictFinder {
     const RecordedFile* conflict = nullptr;
     for (const RecordedFile& file : files) {
       const bool is_other_file =
-          file.directory_url == directory_url ||
-          (has_left && named_sources_.contains(std::pair(get_name(url), *file.source)));
+          file.directory_url == directory_url
+              ? has_equal_variant
+              : has_left && named_sources_.contains(std::pair(get_name(url), *file.source));
       if (!is_different(file) || (has_equal_file && is_other_file)) continue;
       if (conflict == nullptr || directories_.get_position(file.directory_url) >
                                      directories_.get_position(conflict->directory_url)) {

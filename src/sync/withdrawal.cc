@@ -35,13 +35,14 @@ Result<std::map<std::string, SourceKey>> match_partition_sources(const dataset::
   };
   std::map<std::string, LastRow> rows;
   std::multimap<SourceKey, std::string> changed_urls;  // By their earlier sources.
-  RS_RETURN_IF_ERROR(dataset::visit_rows(log.get_root_url(), partition, [&](proto::SourceRow row) {
-    if (row.record_count() == 0) return;
-    const LastRow next{dataset::get_source_key(row.original()), row.is_moved()};
-    LastRow& last = rows.try_emplace(row.file().url(), next).first->second;
-    if (last.source != next.source) changed_urls.emplace(last.source, row.file().url());
-    last = next;
-  }));
+  RS_RETURN_IF_ERROR(
+      dataset::visit_rows(log.get_root_url(), partition, [&](const proto::SourceRow& row) {
+        if (row.record_count() == 0) return;
+        const LastRow next{dataset::get_source_key(row.original()), row.is_moved()};
+        LastRow& last = rows.try_emplace(row.file().url(), next).first->second;
+        if (last.source != next.source) changed_urls.emplace(last.source, row.file().url());
+        last = next;
+      }));
   std::map<std::string, SourceKey> keys_by_url;
   for (const auto& [url, row] : rows) {
     if (matcher.match_path(url)) keys_by_url[url] = row.source;

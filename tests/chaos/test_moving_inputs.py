@@ -198,7 +198,7 @@ class Sequence:
 
 
 @pytest.mark.all_storages
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 301])
 def test_each_complete_sync_has_exactly_the_present_records(cluster, seed):
     cluster.start(1)
     sequence = Sequence(cluster, seed)
