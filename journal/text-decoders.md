@@ -2,7 +2,7 @@
 
 ## Problem
 
-The sort takes rows (`src/sort/row.h`), and users have text. `src/text` converts one to the other. No command calls it yet.
+The sort takes rows (`src/sort/row.h`), and users have text. `src/text` converts one to the other. [Text jobs](text-jobs.md) connects it to commands.
 
 A sort of 2 GB may take half of the CPU time of DuckDB (63 s for CSV, 46 s for JSON Lines) and of GNU sort (18 s for lines). That leaves about 16, 11.5 and 4.5 CPU s per GB for everything. One CSV file must use all workers, although a quoted field may contain text that looks like records.
 
@@ -23,7 +23,7 @@ CPU s per GB, g++ 12 `-O3`, Xeon at 2.8 GHz, three runs. The load average was 35
 | CSV, all quoted, two lines | 118 | | 1.41, 1.53, 1.87 | 3.78, 3.78, 4.57 |
 | JSON Lines | 154 | | 1.98, 2.00, 2.17 | 3.61, 3.89, 4.00 |
 
-A typed field costs about 70 ns more than text, which puts those keys at 200 to 290 MB/s. `sort::append_key_field` is the first entry of the profile: it appends single bytes to a string, and copies each number's digits. Start there.
+A typed field costs about 70 ns more than text, which puts those keys at 200 to 290 MB/s. `sort::append_key_field` is the first entry of the profile: it appends single bytes to a string, and copies each number's digits. [Text jobs](text-jobs.md#speed) has the fix.
 
 The CSV scanner, with one text field:
 
@@ -90,7 +90,7 @@ Wrong guesses on the way:
 | A record over the limit is never skipped | After an unclosed quote, the next record cannot be found |
 | Rows of only delimiters, total rows and repeated headers are records | They are valid, and nothing is lost. A typed key refuses their text. |
 
-An opening quote that is not closed, within the limit, makes one bad record of all lines up to the next quote or the file's end. With `--max-bad-records`, those count as one.
+An opening quote that is not closed, within the limit, makes one bad record of all lines up to the next quote or the file's end. `--max-bad-records` never leaves out such a record.
 
 ## Checks outside the test suite
 
@@ -98,13 +98,3 @@ An opening quote that is not closed, within the limit, makes one bad record of a
 - Python's `csv`, 18,519 random records: the same records and values, and the same files refused as with `strict=True` and a check of the field count.
 - Python's `json`, 100,000 records, a quarter of them damaged: equal, except for 72 with lone surrogates and 169 with exponents of nine digits or more.
 - 97 variants of a CSV and a JSON Lines file, as Windows and spreadsheets save them: each gives its own values, or an error with the line and the cause. They showed that a line of spaces was a bad record; it is now skipped.
-
-## What remains to connect
-
-1. **Options.** Put `TextFormat::get_canonical_options` in the job, its identity and the manifest. `choose_format` knows no `fixed` or `parquet`, and the listing takes `.json` files for descriptions.
-2. **Listing.** Call `identify_format`, `parse_file_layout` and `check_same_columns` for each file. A map gets the layout in its task, or reads the file's start again. Range files start with `FileLayout::header`.
-3. **Maps.** A `RecordSink` calls `RowRunSorter::add_row`, and hashes offsets in place of record indexes. A gzip stream is one part. The decoder's buffers are on the heap, outside the task arena: a record, a decoded field and the key, so several times 16 MiB at worst. Lower `max_record_bytes` for small workers, or give it arena memory.
-4. **Coordinator.** Log each `PartSummary`, and call `confirm_parts` before the seal. A retry is a split with another start, so its runs have other names. Sum the bad records of confirmed parts only. A defect in a late part is reported only after the earlier parts.
-5. **Mistyped keys.** Fail or warn if no part sets a bit of `present_field_mask`: a wrong JSON path makes every key null.
-6. **Sampling.** Decode a few records after `guess_record_start`, and ignore defects. A wrong sample costs only time.
-7. **Reading.** `read` and `verify` can decode range files with the same format. Give them a layout with a known `data_offset`, since a record may itself start like a byte order mark or `sep=`.

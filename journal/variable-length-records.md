@@ -7,7 +7,7 @@ computed every address as `index * record_size`. The limits: a record of 16 MiB 
 256 MiB, a key as long as its record, 1 KiB of a key in a cut, ranges balanced by bytes, and at most
 2% more instructions for fixed-width records.
 
-The core from rows to range files exists. No command selects it; see [what remains](#what-remains).
+This entry is about the core, from rows to range files.
 
 ## Design
 
@@ -99,25 +99,11 @@ the new code, the tests missed one, the room for a divided row in the balance li
 Ranks count row bytes, which are what reducers fetch and hold. Range files hold only records. Where the
 ratio of the two depends on the key, files differ by more than ranges do. If half of the input is in lines
 of 20 bytes and half in lines of 3,000, with disjoint keys, the files of long lines have 1.2 times the mean
-size before any slack. So either the manual states the limit in row bytes, or boundaries need a second key
-index by record bytes, with windows from the first. Decide that before the run format is next changed.
+size before any slack. The manual therefore states the limit in row bytes. The alternative was a second key
+index by record bytes, with windows from the first.
 
 ## What remains
 
-`worker/row_pipeline_test.cc` does by hand what these edges must do. The row path has not run on S3, in
-the simulator or under faults.
-
-| Edge | Work |
-|---|---|
-| Request | Format options. `proto::make_record_format` sets `has_rows`. `ExecutionContext::layout` becomes a `RecordFormat`. The job's identity and run set include the key's types. `NAME[:TYPE]...` has no parser. |
-| Map input | `SplitMapper` requires a layout. A decoder calls `append_key_field` and `RowRunSorter::add_row`, and sums `Row::hash_record`'s hash. A run ends by bytes, not `run_record_count`, and its name hashes offsets instead of indexes. `RunSummary.row_bytes` and `max_row_bytes` are declared but never set. The sorter's progress is in bytes. A row above the task's limit should ask for memory, as `ARENA_TOO_SMALL` does. |
-| Splits | `partition/splits.cc` divides at multiples of the record size. |
-| Sampling | `KeySample` and `TaskResult.sampled_keys` need one key size. Hints must be truncated keys, weighted by row bytes. Rows can go without hints, at the cost of rounds. |
-| Planner | It counts records. Use units, `kSortBytesPerRow`, `get_max_cut_key_size` for the memory of cuts, and a slot that suits the largest row. |
-| Seal | `rank_runs` sums records; `RebalanceStage` needs the sums of `row_bytes` and the largest row. `plan.range_count` may exceed the number of ranges. A value is the whole truncated key: to keep a first field whole, change `Rebalancer::get_value` and its two edges. `--expect-records` divides the input's size. |
-| Reduce | Write a CSV header first. The scheduler does not expect `SCRATCH_FULL` from a reduce, and reserves no scratch for one. |
-| Output index | Block checksums and zstd frames of rows cover 256 KiB and ignore record boundaries. `get_checksum_bytes` divides a count. No index has offsets, ordinals or keys. |
-| Commit | It compares record bytes with the input's size, so headers and added terminators need accounting. `VerifyTask` and `ScanTask` read fixed widths. They should derive the keys again, since no checksum compares a key with its record. |
-| Manifest | It needs the format, `size_bytes` and keys of any length; `make_publish_request` multiplies the count. Typed keys have no decoder for display. |
-| Readers | `output/{range_reader,record_locator,stream_merger}`, `verify` and the content digests are fixed-width. `make_row_merger` has the refills that a merged read needs. |
-| `float`, `packed` and `zoned` at fixed width | Not built. A layout's key is a permutation of bytes with masks, which cannot express them. Such records can be sorted as rows with a computed key. |
+[Text jobs](text-jobs.md) connects this core to commands. `float`, `packed` and `zoned` keys at fixed width are not
+built: a layout's key is a permutation of bytes with masks, which cannot express them. Such records could be
+sorted as rows with a computed key.
