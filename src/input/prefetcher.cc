@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "base/threads.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 
 namespace rangesort::input {
@@ -62,7 +63,10 @@ Prefetcher::Pieces Prefetcher::plan_pieces(size_t request_index, uint64_t offset
   for (size_t index = request_index; index < requests_.size() && !buffer.empty(); ++index) {
     const Request& request = requests_[index];
     const uint64_t begin = index == request_index ? offset : request.begin_offset;
-    const uint64_t end = std::min(request.expected_end_offset, request.file->compressed_bytes());
+    const uint64_t end =
+        proto::is_compressed(*request.file)
+            ? std::min(request.expected_end_offset, request.file->compressed_bytes())
+            : request.expected_end_offset;
     if (begin >= end) continue;
     if (end - begin > buffer.size()) {
       const uint64_t excess_bytes = (begin + buffer.size()) % kStoreBlockBytes;

@@ -4,10 +4,13 @@
 #include <string>
 #include <utility>
 
+#include "base/s3_url.h"
+#include "input/content_stream.h"
 #include "input/input_reader.h"
 #include "input/text_layout.h"
 #include "proto/input_file.h"
 #include "provenance/content_digest.h"
+#include "sort/byte_hash.h"
 #include "text/part_decoder.h"
 
 namespace rangesort::input {
@@ -43,7 +46,7 @@ class TextReader final : public text::RecordSink {
   }
 
   Status read_part(std::span<std::byte> buffer) {
-    const Status status = decode_part(buffer);
+    Status status = decode_part(buffer);
     RS_RETURN_IF_ERROR(keep_outage(status));
     if (absl::IsCancelled(status)) return status;
     return end_extent(0, extents_[0].file(), extents_[0].size_bytes(), status);
@@ -100,12 +103,26 @@ class TextReader final : public text::RecordSink {
                                  block.records.size());
     if (!checker_) checker_.emplace(block.file, block.offset_bytes, kTextBytes);
     RS_RETURN_IF_ERROR(checker_->check_records(bytes));
-    if (decoder_) return decode_chunk(block.file, bytes);
+    RS_RETURN_IF_ERROR(decoder_ ? decode_chunk(block.file, bytes) : extend_head(block.file, bytes));
+    if (!hashes_bytes(block.file)) return {};
+    const uint64_t end_offset =
+        decoder_ && decoder_->is_finished() ? decoder_->get_summary().end_offset : UINT64_MAX;
+    byte_hasher_.add_bytes(
+        block.records.first(std::min(bytes.size(), end_offset - block.offset_bytes)));
+    return {};
+  }
+
+  // A compressed file has its own stored_checksum, and an object's version shows every change.
+  static bool hashes_bytes(const proto::InputFile& file) {
+    return !proto::is_compressed(file) && !is_s3_url(file.url());
+  }
+
+  Status extend_head(const proto::InputFile& file, std::string_view bytes) {
     RS_RETURN_IF_ERROR(reserve_heap(head_.size() + bytes.size()));
     head_ += bytes;
     if (head_.size() < min_head_bytes_) return {};
     min_head_bytes_ = 2 * head_.size();
-    return try_start_file(block.file, /*is_whole_file=*/false);
+    return try_start_file(file, /*is_whole_file=*/false);
   }
 
   Status reserve_heap(size_t record_bytes) {
@@ -186,6 +203,10 @@ class TextReader final : public text::RecordSink {
       RS_ASSIGN_OR_RETURN(limit_offset, guess_start(end));
     }
     start_decoder(start_offset, limit_offset, /*starts_file=*/extent.offset_bytes() == 0);
+    if (extent.offset_bytes() == 0 && hashes_bytes(file)) {
+      RS_ASSIGN_OR_RETURN(const std::string head, read_content(file, 0, start_offset));
+      byte_hasher_.add_bytes(std::as_bytes(std::span(head)));
+    }
 
     uint64_t offset = std::max(start_offset, std::min(limit_offset, file.size_bytes()));
     storage::ExtentList extents;
@@ -217,6 +238,8 @@ class TextReader final : public text::RecordSink {
       content.set_size_bytes(size_bytes);
       content.set_header_bytes(file.header_bytes());
       content.set_trailer_bytes(file.trailer_bytes());
+      if (file.has_stored_checksum()) content.set_stored_checksum(file.stored_checksum());
+      if (hashes_bytes(file)) content.set_stored_checksum(byte_hasher_.get_hash());
       if (size_bytes > 0) *content.mutable_digest() = digester_->take_digest();
     } else {
       part_.clear_rejected_records();
@@ -226,6 +249,7 @@ class TextReader final : public text::RecordSink {
     *content.mutable_text_part() = std::exchange(part_, {});
     const bool lacks_memory = std::exchange(lacks_memory_, false);
     checker_.reset();
+    byte_hasher_ = {};
     decoder_.reset();
     head_ = std::string();
     min_head_bytes_ = text::kFileHeadBytes;
@@ -242,6 +266,7 @@ class TextReader final : public text::RecordSink {
 
   // Of the current extent.
   std::optional<FramingChecker> checker_;
+  sort::ByteHasher byte_hasher_;
   std::string head_;  // Until the decoder starts.
   size_t min_head_bytes_ = text::kFileHeadBytes;
   text::FileLayout layout_;

@@ -95,41 +95,4 @@ std::optional<uint64_t> guess_record_start(const TextFormat& format, const FileL
   return window.offset + window.bytes.size();
 }
 
-Result<Confirmation> confirm_parts(const FileLayout& layout,
-                                   std::span<const std::vector<PartSummary>> attempts) {
-  Confirmation confirmation;
-  constexpr uint64_t kUnknownOffset = UINT64_MAX;
-  uint64_t predecessor_end = layout.data_offset;
-  uint64_t line = layout.first_data_line;
-  for (size_t index = 0; index < attempts.size(); ++index) {
-    const std::vector<PartSummary>& summaries = attempts[index];
-    if (summaries.empty()) {
-      predecessor_end = kUnknownOffset;
-      continue;
-    }
-    auto summary = std::ranges::find(summaries, predecessor_end, &PartSummary::start_offset);
-    if (summary == summaries.end()) {
-      if (predecessor_end != kUnknownOffset) {
-        confirmation.retries.push_back({index, predecessor_end});
-      }
-      // From a wrong start, a decoder usually finds the right records before its part ends.
-      --summary;
-    } else if (confirmation.confirmed_parts.size() == index) {
-      if (const std::optional<RecordDefect>& defect = summary->fatal_defect) {
-        return Status(StatusCode::kDataLoss, describe_defect(*defect, line));
-      }
-      if (index + 1 == attempts.size() && !summary->has_reached_file_end) {
-        return make_error(StatusCode::kInternal,
-                          "the last part has end_offset={}, but has not reached the file's end",
-                          summary->end_offset);
-      }
-      confirmation.confirmed_parts.push_back(
-          {static_cast<size_t>(summary - summaries.begin()), line});
-      line += summary->line_count;
-    }
-    predecessor_end = summary->fatal_defect ? kUnknownOffset : summary->end_offset;
-  }
-  return confirmation;
-}
-
 }  // namespace rangesort::text

@@ -7,21 +7,18 @@
 // 1. Choose increasing offsets, and turn each into a boundary with guess_record_start. The parts on
 //    both sides of it can do that independently.
 // 2. Decode each part with its first boundary as start_offset and its second as limit_offset.
-// 3. Call confirm_parts, and decode its retries with the same limit_offset, until all are
-// confirmed.
+// 3. Decode each part that did not start where its predecessor ended again from there, with the
+// same
+//    limit_offset, until there is none.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/sizes.h"
-#include "base/status.h"
 #include "text/file_layout.h"
-#include "text/part_decoder.h"
 #include "text/text_format.h"
 
 namespace rangesort::text {
@@ -45,33 +42,5 @@ struct FileWindow {
 std::optional<uint64_t> guess_record_start(const TextFormat& format, const FileLayout& layout,
                                            const FileWindow& window,
                                            size_t evidence_bytes = kBoundaryEvidenceBytes);
-
-struct ConfirmedPart {
-  size_t attempt_index = 0;
-  uint64_t first_line = 0;  // For describe_defect.
-
-  bool operator==(const ConfirmedPart&) const = default;
-};
-
-struct PartRetry {
-  size_t part_index = 0;
-  uint64_t start_offset = 0;
-
-  bool operator==(const PartRetry&) const = default;
-};
-
-struct Confirmation {
-  // The file's first parts. If it has all, their records are exactly the file's.
-  std::vector<ConfirmedPart> confirmed_parts;
-  // Parts whose attempts all started elsewhere than their predecessor ended. That may be
-  // unconfirmed itself, so that retries can run at the same time.
-  std::vector<PartRetry> retries;
-};
-
-// `attempts` has, for each part of the file in order, the summaries of all its finished attempts,
-// oldest first; none for a part that is still being decoded. Returns kDataLoss, with the line and
-// column but without the file's name, if a confirmed part has a fatal defect.
-Result<Confirmation> confirm_parts(const FileLayout& layout,
-                                   std::span<const std::vector<PartSummary>> attempts);
 
 }  // namespace rangesort::text

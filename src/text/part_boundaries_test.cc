@@ -91,59 +91,5 @@ TEST(GuessRecordStartTest, ResultDoesNotDependOnTheWindowSize) {
   }
 }
 
-class ConfirmPartsTest : public testing::Test {
- protected:
-  static PartSummary make_summary(uint64_t start_offset, uint64_t end_offset) {
-    return {.start_offset = start_offset,
-            .end_offset = end_offset,
-            .line_count = 10,
-            .has_reached_file_end = end_offset == 400};
-  }
-  static PartSummary make_failure(uint64_t start_offset) {
-    return {.start_offset = start_offset,
-            .end_offset = start_offset + 1,
-            .fatal_defect = RecordDefect{3, 2, "cause"}};
-  }
-  static Result<Confirmation> confirm_attempts(const Attempts& attempts) {
-    return confirm_parts({.data_offset = 4, .first_data_line = 2}, attempts);
-  }
-};
-
-TEST_F(ConfirmPartsTest, ChoosesTheAttemptsThatFormAChain) {
-  const Result<Confirmation> result =
-      confirm_attempts({{make_summary(4, 110)},
-                        {make_failure(100), make_summary(110, 200)},
-                        {make_summary(200, 400), make_summary(205, 400)}});
-  EXPECT_THAT(result.value().confirmed_parts,
-              ElementsAre(ConfirmedPart{0, 2}, ConfirmedPart{1, 12}, ConfirmedPart{0, 22}));
-  EXPECT_THAT(result.value().retries, IsEmpty());
-}
-
-TEST_F(ConfirmPartsTest, ConfirmsNothingAfterAMismatchAndRetriesAllMismatches) {
-  const Result<Confirmation> result = confirm_attempts({{make_summary(4, 110)},
-                                                        {make_summary(100, 200)},
-                                                        {make_summary(200, 310)},
-                                                        {make_summary(300, 400)}});
-  EXPECT_THAT(result.value().confirmed_parts, ElementsAre(ConfirmedPart{0, 2}));
-  EXPECT_THAT(result.value().retries, ElementsAre(PartRetry{1, 110}, PartRetry{3, 310}));
-}
-
-TEST_F(ConfirmPartsTest, RequiresTheFilesStartAndEnd) {
-  EXPECT_THAT(confirm_attempts({{make_summary(0, 400)}}).value().retries,
-              ElementsAre(PartRetry{0, 4}));
-  EXPECT_EQ(confirm_attempts({{make_summary(4, 300)}}).status().code(), StatusCode::kInternal);
-}
-
-TEST_F(ConfirmPartsTest, ReportsADefectOnlyOnceItsPartIsConfirmed) {
-  Attempts attempts = {{}, {make_failure(100)}, {make_summary(200, 400)}};
-  EXPECT_THAT(confirm_attempts(attempts).value().confirmed_parts, IsEmpty());
-  EXPECT_THAT(confirm_attempts(attempts).value().retries, IsEmpty());
-  attempts[0] = {make_summary(4, 110)};
-  EXPECT_THAT(confirm_attempts(attempts).value().retries, ElementsAre(PartRetry{1, 110}));
-  attempts[0] = {make_summary(4, 100)};
-  EXPECT_EQ(confirm_attempts(attempts).status(),
-            Status(StatusCode::kDataLoss, "line=15 column=2: cause"));
-}
-
 }  // namespace
 }  // namespace rangesort::text

@@ -28,7 +28,7 @@ struct PartOptions {
   uint64_t max_bad_record_count = 0;  // One more stops the decoder.
 };
 
-// Means nothing until confirm_parts has accepted it: from a wrong start, a valid file has other
+// Means nothing until its start is proved: from a wrong start, a valid file has other
 // records and defects.
 struct PartSummary {
   uint64_t start_offset = 0;

@@ -4,11 +4,13 @@
 #include <algorithm>
 #include <ostream>
 #include <random>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "text/part_boundaries.h"
+#include "text/part_decoder.h"
 
 namespace rangesort::text {
 
@@ -93,6 +95,64 @@ inline PartSummary decode_part(const TextFormat& format, const FileLayout& layou
   }
   RS_CHECK(decoder.end_file().ok());
   return decoder.get_summary();
+}
+
+struct ConfirmedPart {
+  size_t attempt_index = 0;
+  uint64_t first_line = 0;  // For describe_defect.
+};
+
+struct PartRetry {
+  size_t part_index = 0;
+  uint64_t start_offset = 0;
+};
+
+struct Confirmation {
+  // The file's first parts. If it has all, their records are exactly the file's.
+  std::vector<ConfirmedPart> confirmed_parts;
+  // Parts whose attempts all started elsewhere than their predecessor ended. That may be
+  // unconfirmed itself, so that retries can run at the same time.
+  std::vector<PartRetry> retries;
+};
+
+// `attempts` has, for each part of the file in order, the summaries of all its finished attempts,
+// oldest first; none for a part that is still being decoded. Returns kDataLoss, with the line and
+// column but without the file's name, if a confirmed part has a fatal defect.
+inline Result<Confirmation> confirm_parts(const FileLayout& layout,
+                                          std::span<const std::vector<PartSummary>> attempts) {
+  Confirmation confirmation;
+  constexpr uint64_t kUnknownOffset = UINT64_MAX;
+  uint64_t predecessor_end = layout.data_offset;
+  uint64_t line = layout.first_data_line;
+  for (size_t index = 0; index < attempts.size(); ++index) {
+    const std::vector<PartSummary>& summaries = attempts[index];
+    if (summaries.empty()) {
+      predecessor_end = kUnknownOffset;
+      continue;
+    }
+    auto summary = std::ranges::find(summaries, predecessor_end, &PartSummary::start_offset);
+    if (summary == summaries.end()) {
+      if (predecessor_end != kUnknownOffset) {
+        confirmation.retries.push_back({index, predecessor_end});
+      }
+      // From a wrong start, a decoder usually finds the right records before its part ends.
+      --summary;
+    } else if (confirmation.confirmed_parts.size() == index) {
+      if (const std::optional<RecordDefect>& defect = summary->fatal_defect) {
+        return Status(StatusCode::kDataLoss, describe_defect(*defect, line));
+      }
+      if (index + 1 == attempts.size() && !summary->has_reached_file_end) {
+        return make_error(StatusCode::kInternal,
+                          "the last part has end_offset={}, but has not reached the file's end",
+                          summary->end_offset);
+      }
+      confirmation.confirmed_parts.push_back(
+          {static_cast<size_t>(summary - summaries.begin()), line});
+      line += summary->line_count;
+    }
+    predecessor_end = summary->fatal_defect ? kUnknownOffset : summary->end_offset;
+  }
+  return confirmation;
 }
 
 // Returns the records of the confirmed parts.

@@ -20,6 +20,9 @@ namespace {
 // For the run starts of all maps of a worker, outside its arena: about 200 of gzip.
 constexpr uint64_t kMaxRunStartBytes = 2 * kMiB;
 
+// Each half is one read, which stays in the processor's last cache.
+constexpr size_t kHashBufferBytes = 4 * kMiB;
+
 // Leaves a file pinned if it is absent, or too short for its extent: the read reports that.
 Status pin_current_versions(storage::ExtentList& extents) {
   return run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
@@ -171,13 +174,17 @@ Status verify_divided_file(MapState& state, const InputMemory& memory) {
 }
 
 Status hash_stored_bytes(MapState& state, const InputMemory& memory) {
+  const std::span<std::byte> buffer =
+      memory.decompression.buffer.empty()
+          ? memory.records.first(std::min(memory.records.size(), kHashBufferBytes))
+          : memory.decompression.buffer;
   state.context.set_activity(Activity::kInputRead);
   RS_ASSIGN_OR_RETURN(
       const std::vector<uint64_t> checksums,
-      attach_failure_cause(input::compute_stored_checksums(
-                               state.extents, memory.decompression.buffer,
-                               std::bind_front(&TaskContext::set_progress, &state.context)),
-                           ErrorSource::kInput));
+      attach_failure_cause(
+          input::compute_stored_checksums(
+              state.extents, buffer, std::bind_front(&TaskContext::set_progress, &state.context)),
+          ErrorSource::kInput));
   for (const uint64_t checksum : checksums) {
     state.result.mutable_split()->add_contents()->set_stored_checksum(checksum);
   }

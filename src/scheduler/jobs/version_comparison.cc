@@ -83,6 +83,15 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_second_read()
     comparison.compares_stored_bytes = std::ranges::all_of(
         comparison.extent_indexes,
         [&](int index) { return mapped.contents(index).has_stored_checksum(); });
+    if (!comparison.compares_stored_bytes) continue;
+    // The checksum of raw text covers what its map has decoded, and the header of a first part.
+    for (int index = 0; index < comparison.extents.size(); ++index) {
+      proto::Extent& extent = comparison.extents[index];
+      if (proto::is_compressed(extent.file())) continue;
+      const proto::TextPart& part = mapped.contents(comparison.extent_indexes[index]).text_part();
+      if (extent.offset_bytes() > 0) extent.set_offset_bytes(part.start_offset());
+      extent.set_size_bytes(part.end_offset() - extent.offset_bytes());
+    }
   }
   return comparisons;
 }
