@@ -4,8 +4,11 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
+#include <optional>
 #include <string_view>
 
+#include "base/parallel.h"
 #include "input/file_names.h"
 #include "input/glob_matching.h"
 #include "input/input_errors.h"
@@ -21,6 +24,11 @@ using Type = Entry::Type;
 using Patterns = std::span<const std::string>;
 
 constexpr std::string_view kDataDirectoryName = "_data";
+// Among this many subdirectories, the time for one attribute after the other exceeds that of
+// starting threads. More threads would wait for the coordinator's single malloc arena.
+constexpr ptrdiff_t kMinPrefetchCount = 32;
+constexpr size_t kPrefetchBatchCount = 256;
+constexpr size_t kPrefetchConcurrency = 6;
 
 std::string get_name(const Entry& entry) { return storage::get_base_name(entry.file.url); }
 
@@ -381,7 +389,15 @@ class UrlExpander {
     }
     find_possible_prefixes(entries);
     if (expansion_.files.empty()) expansion_.files.reserve(entries.size());
-    for (Entry& entry : entries) {
+    const bool prefetches =
+        !is_s3_url(url) &&
+        std::ranges::count(entries, Type::kDirectory, &Entry::type) >= kMinPrefetchCount;
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (prefetches && index % kPrefetchBatchCount == 0) {
+        prefetch_directories(std::span(entries).subspan(
+            index, std::min(kPrefetchBatchCount, entries.size() - index)));
+      }
+      Entry& entry = entries[index];
       RS_ASSIGN_OR_RETURN(const Selection selection, select_entry(entry, "*"));
       if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));
       RS_RETURN_IF_ERROR(add_selected_entry(selection, std::move(entry), {}));
@@ -413,9 +429,31 @@ class UrlExpander {
     return absl::OkStatus();
   }
 
+  // Reads those POSIX directories concurrently for which add_directory is sure to be called.
+  void prefetch_directories(std::span<const Entry> entries) {
+    std::vector<const std::string*> urls;
+    for (const Entry& entry : entries) {
+      if (entry.type == Type::kDirectory && !is_hidden_name(get_name(entry)) &&
+          classify_name(entry.file.url) == NameKind::kData &&
+          !is_excluded(options_, entry.file.url) &&
+          std::ranges::count(ancestors_, entry.identity) == 0) {
+        urls.push_back(&entry.file.url);
+      }
+    }
+    std::vector<std::optional<Result<Entries>>> results(urls.size());
+    run_in_parallel(urls.size(), kPrefetchConcurrency, [&](size_t index, size_t) {
+      return results[index].emplace(reader_.read_entries(*urls[index], {})).status();
+    }).IgnoreError();
+    for (size_t index = 0; index < urls.size(); ++index) {
+      if (results[index]) prefetched_entries_.emplace(*urls[index], *std::move(results[index]));
+    }
+  }
+
   // An unreadable directory is an omission, so that the refusal lists the others too.
   Result<Entries> read_entries(const std::string& url, const EntryQuery& query) {
-    Result<Entries> entries = reader_.read_entries(url, query);
+    auto prefetched = prefetched_entries_.extract(url);
+    Result<Entries> entries =
+        prefetched ? std::move(prefetched.mapped()) : reader_.read_entries(url, query);
     if (!absl::IsPermissionDenied(entries.status())) return entries;
     expansion_.omissions.add_error(entries.status());
     return Entries();
@@ -448,6 +486,7 @@ class UrlExpander {
   bool lists_only_directories_ = false;  // Its caller looks for outputs among the hidden ones.
   UrlExpansion expansion_;
   std::vector<storage::FileIdentity> ancestors_;
+  std::map<std::string, Result<Entries>> prefetched_entries_;  // By directory.
 };
 
 }  // namespace

@@ -48,44 +48,48 @@ std::string encode_base64_hashes(std::span<const uint32_t> hashes) {
       {reinterpret_cast<const char*>(hashes.data()), hashes.size() * sizeof(uint32_t)});
 }
 
-void encode_digest(const proto::ContentDigest& digest, Samples samples, OutputJson& element) {
-  element["checksum"] = format_checksum(digest.checksum());
+void encode_digest(const proto::ContentDigest& digest, Samples samples, ObjectWriter& element) {
+  element.add_bytes("checksum", format_checksum(digest.checksum()));
   if (digest.record_count() > 0) {
-    element["record_count"] = digest.record_count();
-    element["identity_checksum"] = format_checksum(digest.identity_checksum());
+    element.add_number("record_count", digest.record_count());
+    element.add_bytes("identity_checksum", format_checksum(digest.identity_checksum()));
   }
-  element["ordered_checksum"] = format_checksum(digest.ordered_checksum());
-  element["first_record_checksum"] = format_checksum(digest.first_record_checksum());
+  element.add_bytes("ordered_checksum", format_checksum(digest.ordered_checksum()));
+  element.add_bytes("first_record_checksum", format_checksum(digest.first_record_checksum()));
   if (!provenance::is_legacy_digest(digest)) {
-    element["sketch"] = encode_base64_hashes(samples == Samples::kWholeSketch
-                                                 ? provenance::make_span(digest.sketch())
-                                                 : provenance::get_base_sketch(digest));
-    element["segment_hashes"] =
-        encode_base64_hashes(provenance::make_span(digest.segment_hashes()));
+    element.add_bytes("sketch", encode_base64_hashes(samples == Samples::kWholeSketch
+                                                         ? provenance::make_span(digest.sketch())
+                                                         : provenance::get_base_sketch(digest)));
+    element.add_bytes("segment_hashes",
+                      encode_base64_hashes(provenance::make_span(digest.segment_hashes())));
   } else if (!digest.head_hashes().empty()) {
-    element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest.head_hashes(), ""));
+    element.add_bytes("head_hashes", fmt::format("{:08x}", fmt::join(digest.head_hashes(), "")));
   }
   if (const auto body = provenance::get_identifying_body(digest); !body.empty()) {
-    element["body_hashes"] = fmt::format("{:08x}", fmt::join(body, ""));
+    element.add_bytes("body_hashes", fmt::format("{:08x}", fmt::join(body, "")));
   }
   if (const uint64_t checksum = provenance::get_tail_checksum(digest); checksum != 0) {
-    element["tail_checksum"] = format_checksum(checksum);
+    element.add_bytes("tail_checksum", format_checksum(checksum));
   }
 }
 
 template <typename File>
-OutputJson encode_file(const File& file, Samples samples) {
-  OutputJson element = {{"url", encode_bytes(file.url())},
-                        {"size_bytes", proto::get_stored_bytes(file)},
-                        {"version", encode_bytes(file.version())}};
+ObjectWriter encode_file(const File& file, Samples samples) {
+  ObjectWriter element;
+  element.add_bytes("url", file.url());
+  element.add_number("size_bytes", proto::get_stored_bytes(file));
+  element.add_bytes("version", file.version());
   if (file.compressed_bytes() > 0) {
-    element["decompressed_bytes"] = file.header_bytes() + file.size_bytes() + file.trailer_bytes();
+    element.add_number("decompressed_bytes",
+                       file.header_bytes() + file.size_bytes() + file.trailer_bytes());
   }
-  if (file.header_bytes() > 0) element["header_bytes"] = file.header_bytes();
-  if (file.trailer_bytes() > 0) element["trailer_bytes"] = file.trailer_bytes();
+  if (file.header_bytes() > 0) element.add_number("header_bytes", file.header_bytes());
+  if (file.trailer_bytes() > 0) element.add_number("trailer_bytes", file.trailer_bytes());
+  OutputJson hashes;  // Keeps one for each algorithm.
   for (const std::string& hash : file.expected_hashes()) {
-    element[std::string(find_hash_algorithm(hash.size()).value())] = absl::BytesToHexString(hash);
+    hashes[std::string(find_hash_algorithm(hash.size()).value())] = absl::BytesToHexString(hash);
   }
+  for (const auto& [name, hash] : hashes.items()) element.add_bytes(name, hash);
   if (file.has_digest()) {
     encode_digest(samples == Samples::kLegacy ? provenance::convert_to_legacy_digest(file.digest())
                                               : file.digest(),
@@ -157,9 +161,11 @@ StreamedArray stream_strings(std::string_view name, Strings& strings) {
 }
 
 void add_provenance(const proto::Provenance& provenance, Samples samples, DocumentWriter& writer) {
-  writer.add_array("inherited_sources", provenance.inherited_sources_size(), [&](size_t index) {
-    return encode_file(provenance.inherited_sources(static_cast<int>(index)), samples);
-  });
+  writer.add_encoded_array(
+      "inherited_sources", provenance.inherited_sources_size(), [&](size_t index) {
+        return encode_file(provenance.inherited_sources(static_cast<int>(index)), samples)
+            .finish_object();
+      });
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
       "skipped_files", provenance.skipped_files_size(), [&](size_t index) -> OutputJson {
@@ -170,11 +176,11 @@ void add_provenance(const proto::Provenance& provenance, Samples samples, Docume
         return element;
       });
   if (provenance.skipped_copies().empty()) return;
-  writer.add_array("skipped_copies", provenance.skipped_copies_size(), [&](size_t index) {
+  writer.add_encoded_array("skipped_copies", provenance.skipped_copies_size(), [&](size_t index) {
     const proto::SkippedCopy& copy = provenance.skipped_copies(static_cast<int>(index));
-    OutputJson element = encode_file(copy.file(), samples);
-    element["output"] = encode_bytes(copy.output_url());
-    return element;
+    ObjectWriter element = encode_file(copy.file(), samples);
+    element.add_bytes("output", copy.output_url());
+    return std::move(element).finish_object();
   });
 }
 
@@ -235,16 +241,17 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
   }
   const Samples samples = select_samples(
       files, provenance != nullptr ? *provenance : proto::Provenance::default_instance());
-  writer.add_array("files", files.size(), [&](size_t index) {
+  writer.add_encoded_array("files", files.size(), [&](size_t index) {
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
-    OutputJson element = encode_file(file, samples);
+    ObjectWriter element = encode_file(file, samples);
     if (proto::is_compressed(file)) {
-      element["compression"] = file.compression() == proto::COMPRESSION_GZIP ? "gzip" : "zstd";
+      element.add_bytes("compression",
+                        file.compression() == proto::COMPRESSION_GZIP ? "gzip" : "zstd");
     }
     if (!file.sorted_output_url().empty()) {
-      element["output"] = encode_bytes(file.sorted_output_url());
+      element.add_bytes("output", file.sorted_output_url());
     }
-    return element;
+    return std::move(element).finish_object();
   });
   if (provenance != nullptr) add_provenance(*provenance, samples, writer);
   return std::move(writer).finish_with_checksum(kChecksumName);
@@ -264,6 +271,7 @@ Result<Enum> parse_enum_name(std::span<const std::string_view> names, std::strin
 }  // namespace
 
 uint64_t compute_encoded_entry_bytes(const std::string& url) {
+  if (needs_no_escapes(url)) return get_list_entry_bytes(url);
   const uint64_t quote_bytes = 2;
   return get_list_entry_bytes(encode_bytes(url).dump()) - quote_bytes;
 }

@@ -23,6 +23,11 @@ constexpr size_t kValueBytes = 128;
 constexpr std::string_view kDocumentEnd = "\n}\n";
 constexpr size_t kChecksumDigitCount = 16;
 
+const InputJson& get_absent_value() {
+  static const InputJson absent;
+  return absent;
+}
+
 // Returns what follows `prefix`, which ends with the opening quote of its own checksum.
 std::string format_checksum_suffix(std::string_view prefix) {
   return fmt::format("{}\"{}", format_checksum(sort::hash_bytes(std::as_bytes(std::span(prefix)))),
@@ -168,6 +173,30 @@ OutputJson encode_bytes(const std::string& bytes) {
 
 std::string format_checksum(uint64_t checksum) { return fmt::format("{:016x}", checksum); }
 
+bool needs_no_escapes(std::string_view bytes) {
+  return std::ranges::all_of(bytes, [](char character) {
+    return character >= ' ' && character <= '~' && character != '"' && character != '\\';
+  });
+}
+
+void ObjectWriter::start_member(std::string_view name) {
+  text_.append(text_.empty() ? "{\"" : ",\"").append(name).append("\":");
+}
+
+void ObjectWriter::add_number(std::string_view name, uint64_t value) {
+  start_member(name);
+  text_ += std::to_string(value);
+}
+
+void ObjectWriter::add_bytes(std::string_view name, const std::string& bytes) {
+  start_member(name);
+  if (needs_no_escapes(bytes)) {
+    text_.append(1, '"').append(bytes).append(1, '"');
+  } else {
+    text_ += encode_bytes(bytes).dump();
+  }
+}
+
 void DocumentWriter::start_member(std::string_view name) {
   content_ += fmt::format("{}\n  \"{}\": ", content_.empty() ? '{' : ',', name);
 }
@@ -179,11 +208,17 @@ void DocumentWriter::add_member(std::string_view name, const OutputJson& value) 
 
 void DocumentWriter::add_array(std::string_view name, size_t element_count,
                                const std::function<OutputJson(size_t index)>& make_element) {
+  add_encoded_array(name, element_count, [&](size_t index) { return make_element(index).dump(); });
+}
+
+void DocumentWriter::add_encoded_array(
+    std::string_view name, size_t element_count,
+    const std::function<std::string(size_t index)>& encode_element) {
   start_member(name);
   content_ += '[';
   for (size_t index = 0; index < element_count; ++index) {
     content_ += index == 0 ? "\n    " : ",\n    ";
-    const std::string element = make_element(index).dump();
+    const std::string element = encode_element(index);
     // Growing by doubling would hold the document twice. Capacity that stays unused takes no
     // memory.
     if (index == 0) content_.reserve(content_.size() + 2 * element.size() * element_count);
@@ -208,15 +243,15 @@ Status check_document_checksum(std::string_view content, std::string_view name) 
 }
 
 JsonField JsonField::operator[](const char* member_name) const {
-  static const InputJson absent;
   const auto member = value_.find(member_name);
-  return {member == value_.end() ? absent : *member,
+  return {member == value_.end() ? get_absent_value() : *member,
           name_.empty() ? member_name : name_ + "." + member_name, error_};
 }
 
 JsonField JsonField::get_optional(const char* member_name) const {
-  JsonField field = (*this)[member_name];
-  field.is_omitted_ = !has_member(member_name);
+  if (has_member(member_name)) return (*this)[member_name];
+  JsonField field(get_absent_value(), "", error_);
+  field.is_omitted_ = true;
   return field;
 }
 

@@ -26,12 +26,32 @@ OutputJson encode_bytes(const std::string& bytes);
 
 std::string format_checksum(uint64_t checksum);
 
+// Returns whether the JSON string of `bytes` is just those, in quotes.
+bool needs_no_escapes(std::string_view bytes);
+
+// Writes a flat object as OutputJson::dump does, in a third of the time. Names are distinct.
+class ObjectWriter {
+ public:
+  void add_number(std::string_view name, uint64_t value);
+  // As encode_bytes.
+  void add_bytes(std::string_view name, const std::string& bytes);
+  std::string finish_object() && { return std::move(text_ += '}'); }
+
+ private:
+  void start_member(std::string_view name);
+
+  std::string text_;
+};
+
 // Writes an object with one line for each member, and for each element of a long array.
 class DocumentWriter {
  public:
   void add_member(std::string_view name, const OutputJson& value);
   void add_array(std::string_view name, size_t element_count,
                  const std::function<OutputJson(size_t index)>& make_element);
+  // Likewise, for elements that are JSON text already.
+  void add_encoded_array(std::string_view name, size_t element_count,
+                         const std::function<std::string(size_t index)>& encode_element);
 
   // Ends with the member `name`, whose value is XXH3-64 of all bytes before its hex digits.
   std::string finish_with_checksum(std::string_view name) &&;

@@ -11,6 +11,17 @@ std::string repeat_text(std::string_view text, size_t count) {
   return repeated;
 }
 
+TEST(ObjectWriterTest, MatchesTheLibraryForEveryByte) {
+  for (int value = 0; value < 256; ++value) {
+    const std::string bytes = std::string("a/b") + static_cast<char>(value);
+    ObjectWriter writer;
+    writer.add_bytes("url", bytes);
+    writer.add_number("size_bytes", UINT64_MAX - value);
+    const OutputJson expected = {{"url", encode_bytes(bytes)}, {"size_bytes", UINT64_MAX - value}};
+    EXPECT_EQ(std::move(writer).finish_object(), expected.dump());
+  }
+}
+
 TEST(JsonDocumentTest, StreamsElementsAndKeepsOtherMembers) {
   DocumentWriter writer;
   writer.add_array("items", 3, [](size_t index) { return OutputJson{{"items", {index}}}; });

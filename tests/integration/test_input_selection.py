@@ -95,6 +95,15 @@ def test_empty_directory_of_a_glob_and_tmp_within_a_name_are_accepted(tree):
 
 
 @pytest.mark.all_storages
+def test_many_subdirectories_keep_their_order_and_their_checks(tree):
+    """POSIX directories are read concurrently, in batches of 256."""
+    paths = [f"scans/{index:03}/{name}" for index in range(300) for name in ("a.dat", "b/c.dat")]
+    tree.write_files(*paths, "scans/280.tmp/a.dat", record_count=2)
+    tree.check_refusal(["scans"], "280.tmp")
+    tree.sort(["scans"], "output", [path for path in paths if "/270/" not in path],
+              ["--exclude", "270", "--exclude", "*.tmp"])
+
+
 def test_include_overrides_a_name_or_a_signature_but_not_an_exclusion(tree, tmp_path):
     paths = ["in/a.dat", "in/depot.br", "in/old.bak/a.dat", "in/scans.pending", "in/z.dat"]
     tree.write_files(*paths, "in/b.pending")
