@@ -39,6 +39,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [reduce-cost](reduce-cost.md): 16,000 slices, zstd's parameters, and the cost of a slice.
 - [variable-length-records](variable-length-records.md): records of variable length.
 - [block-compression](block-compression.md): the codecs of run blocks.
+- [field-codec](field-codec.md): runs and column frames by learned fields.
 - [worker-slots](worker-slots.md): sharing memory among tasks. Its equal slots are **replaced** by its arena.
 - [memory-traffic](memory-traffic.md): the limit with all cores busy. Its huge pages for tmpfs were **removed**.
 - [local-io](local-io.md): buffered and direct I/O. Its reads of uncached runs are **replaced** by read-cache.
@@ -83,6 +84,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 - [block-checksums](block-checksums.md): checking every byte that a reader returns.
 - [compressed-output](compressed-output.md): seekable zstd range files.
+- [record-frames](record-frames.md): zstd frames from record-aware matches.
 - [key-lookup](key-lookup.md): finding a key or a shard without an index.
 - [python-client](python-client.md): the Python package is a client of `rangesort read`.
 - [merged-reads](merged-reads.md): several outputs as one, and typed rows.

@@ -1,5 +1,7 @@
 # Block compression
 
+[field-codec.md](field-codec.md) has since replaced the column codec and the price of 4 ns.
+
 ## Problem
 
 Between VMs a byte costs about 8 ns of CPU time (1.4 cores at 170 MiB/s), so bytes on the wire decide

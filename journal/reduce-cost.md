@@ -36,7 +36,8 @@ The second step is within the noise. With 100 to 4,000 slices of depot files, ne
 
 The guess was that a search that knows the record size would halve the time. But encoding the matches
 is already half of it, and the simplest such search saved 16% for 39% more bytes. The smaller table
-costs 5% more bytes on source code, for 9% less time.
+costs 5% more bytes on source code, for 9% less time. [record-frames.md](record-frames.md) later
+replaced both the search and the encoding.
 
 ## Serving a slice
 

@@ -1,6 +1,6 @@
 // Usage: frame_benchmark [DISTRIBUTION]...
 // Prints the ratio and the CPU seconds per GB of output frames, from libzstd alone and from
-// FrameEncoder, whose time includes its probes and its verification.
+// FrameEncoder with each format, whose time includes its probes and its verification.
 #include <fmt/format.h>
 
 #include "compression/frame_encoder.h"
@@ -45,11 +45,13 @@ void print_measurements(const tools::Distribution& distribution) {
   const size_t total_bytes = frame_count * content.size();
   fmt::print("{:<20}", distribution.name);
   // With a record size of 1, only libzstd encodes.
-  for (const uint32_t encoder_record_size : {1U, record_size}) {
+  using enum compression::RecordFrameFormat;
+  for (const auto& variant :
+       {std::pair(1U, kZstd), {record_size, kZstd}, {record_size, kColumns}}) {
     double stored_bytes = 0;
     uint64_t record_frame_count = 0;
     const double time = measure_nanoseconds(total_bytes, [&] {
-      compression::FrameEncoder encoder(workspace, encoder_record_size);
+      compression::FrameEncoder encoder(workspace, variant.first, variant.second);
       stored_bytes = 0;
       for (size_t offset = 0; offset < total_bytes; offset += content.size()) {
         // The copy stands for the merge, which leaves a frame in the cache.

@@ -9,7 +9,7 @@ namespace rangesort {
 
 // The part of a writer's buffer that holds the encoder's state and one frame, before and after
 // compression.
-inline constexpr uint64_t kEncoderWorkspaceBytes = 1152 * kKiB;
+inline constexpr uint64_t kEncoderWorkspaceBytes = 1284 * kKiB;
 
 // Returns a number of record bytes whose compressed file has at most `file_bytes`. A frame of over
 // 128 KiB adds less than 64 bytes to incompressible records, its seek table entry included.

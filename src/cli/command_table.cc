@@ -174,7 +174,7 @@ void declare_generate(OptionSet& set, CommandOptions& options) {
                   UINT64_MAX);
   set.add_integer({"--record-size", "N", "Bytes in a record (default: by distribution)"},
                   generate.record_size, 1, sort::kMaxRecordSize);
-  set.add_value({"--compression", "none|zstd", "Compression of the files (default none)"},
+  set.add_value({"--compression", "NAME", "Of the files: none (default), zstd or columns"},
                 generate.compression, proto::parse_output_compression);
   set.add_value({"--shard", "I/N", "Only part I, from 0, of N parts of the files"}, generate.shard,
                 parse_shard);

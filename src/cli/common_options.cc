@@ -131,7 +131,7 @@ void declare_job(OptionSet& set, CommandOptions& options) {
   set.add_integer({"--record-size", "N", "Bytes in a record (default 100)"}, job.record_size, 1,
                   sort::kMaxRecordSize);
   set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
-  set.add_value({"--compression", "none|zstd", "Compression of the output files (default none)"},
+  set.add_value({"--compression", "NAME", "Of the output files: none (default), zstd or columns"},
                 job.compression, proto::parse_output_compression);
   set.add_flag("--trust-upload-checksums", "Do not read the output back from a redundant S3 store",
                job.trusts_upload_checksums);

@@ -1,21 +1,5 @@
-// Compresses fixed-width records field by field. Measurements: journal/field-codec.md.
-//
-// A payload is a table, and then 8 zero bytes. A table is its fields from left to right, each of
-// which starts with a byte for its FieldKind and one for its size. The rest, by kind:
-//
-//   kConstant    The value.
-//   kBits        At most 8 bytes. A mask of the bits that vary, the other bits, and an array with
-//                the varying bits of each row.
-//   kDeltas      At most 8 bytes. A NumberFormat, the width of deltas, the number of exceptions,
-//                an array with each row's number less the previous one, and for each exception its
-//                row and its value. Row 0 is an exception.
-//   kRuns        The number of runs of equal values, the width of lengths, an array with each
-//                run's length less 1, and the table of their values.
-//   kDictionary  The number of values, an array with an index for each row, and their table.
-//   kText        The delimiter, the padding, the number of tokens, and the table of each token.
-//
-// Counts and rows have 16 bits, and all integers are little-endian. An array is packed from the
-// least significant bit and padded to a whole byte.
+// Compresses fixed-width records field by field, for runs and for column frames. A payload is a
+// stored format: see "Column frames" in docs/formats.md. Measurements: journal/field-codec.md.
 #pragma once
 
 #include <cstddef>

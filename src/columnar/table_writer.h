@@ -1,4 +1,4 @@
-// Writes the tables of a payload. See codec.h.
+// Writes the tables of a payload. See docs/formats.md.
 #pragma once
 
 #include <cstddef>

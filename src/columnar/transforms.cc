@@ -166,16 +166,17 @@ DeltaSummary compute_deltas(Table table, NumberFormat format, uint64_t* deltas) 
   dispatch_format(format, [=](auto format) {
     dispatch_word_width(table.width, [=](auto access) {
       uint64_t previous = 0;
+      bool follows_number = false;
       for (size_t row = 0; row < table.row_count; ++row) {
         const uint64_t word = access.load_word(table.get_row(row));
         const uint64_t number = parse_number<decltype(format)::value>(word, table.width);
-        deltas[row] =
-            is_number<decltype(format)::value>(word, table.width) ? number - previous : UINT64_MAX;
+        const bool is_valid = is_number<decltype(format)::value>(word, table.width);
+        deltas[row] = is_valid && follows_number ? number - previous : UINT64_MAX;
+        follows_number = is_valid;
         previous = number;
       }
     });
   });
-  deltas[0] = UINT64_MAX;
   std::array<uint16_t, 65> counts{};
   for (size_t row = 0; row < table.row_count; ++row) ++counts[std::bit_width(deltas[row] | 1)];
   const size_t exception_bits = 8 * (sizeof(RowIndex) + table.width);

@@ -116,8 +116,8 @@ auto dispatch_format(NumberFormat format, Visit visit) {
 
 inline constexpr int kMaxPackedBits = 56;
 
-// Sets `deltas` to each row's number less the previous one, or to UINT64_MAX for the first row and
-// for one that is no number. Rows whose delta exceeds `bit_count` must be stored whole.
+// Sets `deltas` to each row's number less the previous one, or to UINT64_MAX unless both are
+// numbers. Rows whose delta exceeds `bit_count` must be stored whole.
 struct DeltaSummary {
   int bit_count = 0;
   size_t exception_count = 0;

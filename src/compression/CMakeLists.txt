@@ -1,1 +1,1 @@
-add_source_directory(compression base)
+add_source_directory(compression columnar)

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/sizes.h"
+#include "base/test_records.h"
+#include "compression/column_frame.h"
 #include "compression/test_streams.h"
 
 namespace rangesort::compression {
@@ -32,6 +34,37 @@ Result<std::string> decode_in_pieces(Decoder& decoder, const std::string& data, 
     if (decoder.is_at_boundary()) content += '|';
   }
   return content;
+}
+
+TEST(DecoderTest, DecodesColumnFramesBetweenZstdFrames) {
+  const std::vector<std::byte> records = make_structured_records(/*seed=*/1, 100, 50);
+  const columnar::Table table = {records.data(), 100, 50};
+  std::vector<std::byte> workspace(kMiB);
+  std::string frame(records.size(), '\0');
+  frame.resize(encode_column_frame(table, columnar::learn_plan(table, 16).fields,
+                                   as_writable_bytes(std::span(frame)), workspace));
+  const std::string content(reinterpret_cast<const char*>(records.data()), records.size());
+  const std::string data = compress_zstd("a") + frame + frame + compress_zstd("b") + frame;
+  for (const size_t piece_bytes : {1, 17, 100'000}) {
+    for (const size_t workspace_bytes : {uint64_t{0}, kMiB}) {
+      const auto decoder = make_frame_stream_decoder(std::span(workspace).first(workspace_bytes));
+      EXPECT_EQ(decode_in_pieces(*decoder, data, piece_bytes, piece_bytes).value(),
+                fmt::format("a|{0}|{0}|b|{0}|", content));
+      EXPECT_EQ(decoder->get_required_bytes(), kMiB);
+    }
+  }
+  const auto decode = [&](const std::string& bytes, size_t workspace_bytes = kMiB) {
+    return decode_in_pieces(*make_frame_stream_decoder(std::span(workspace).first(workspace_bytes)),
+                            bytes, 1000, 1000);
+  };
+  EXPECT_TRUE(absl::IsResourceExhausted(decode(frame, kMiB - 8).status()));
+  for (size_t index = 1; index < frame.size(); index += 1 + index / 40) {
+    EXPECT_TRUE(absl::IsOutOfRange(decode(frame.substr(0, index)).status()));
+    std::string damaged = frame;
+    damaged[index] ^= 1;
+    // Some bits have no meaning.
+    EXPECT_EQ(decode(damaged).value_or(content + '|'), content + '|') << "index=" << index;
+  }
 }
 
 TEST(DecoderTest, StopsAtEachFrameEndWhateverTheBufferSizes) {

@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "base/sizes.h"
+#include "compression/column_frame.h"
 #include "compression/frame_format.h"
 
 namespace rangesort::compression {
@@ -96,6 +97,12 @@ FrameDecoder::FrameDecoder() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
 }
 
 Status FrameDecoder::decode_frame(std::span<const std::byte> frame, std::span<std::byte> content) {
+  if (starts_column_frame(frame)) {
+    if (column_workspace_ == nullptr) {
+      column_workspace_ = std::make_unique_for_overwrite<std::byte[]>(kColumnWorkspaceBytes);
+    }
+    return decode_column_frame(frame, content, {column_workspace_.get(), kColumnWorkspaceBytes});
+  }
   const size_t size_bytes = ZSTD_decompressDCtx(context_.get(), content.data(), content.size(),
                                                 frame.data(), frame.size());
   if (ZSTD_isError(size_bytes) != 0) return absl::DataLossError(ZSTD_getErrorName(size_bytes));

@@ -65,7 +65,8 @@ class RawFrameEncoder {
   size_t block_bytes_ = 0;
 };
 
-// Needs no window beside the content, whatever a frame's header states. Not thread-safe.
+// Also decodes column frames. Needs no window beside the content, whatever a frame's header states.
+// Not thread-safe.
 class FrameDecoder {
  public:
   FrameDecoder();
@@ -75,6 +76,7 @@ class FrameDecoder {
 
  private:
   std::unique_ptr<ZSTD_DCtx_s, size_t (*)(ZSTD_DCtx_s*)> context_;
+  std::unique_ptr<std::byte[]> column_workspace_;  // From the first column frame on.
 };
 
 }  // namespace rangesort::compression

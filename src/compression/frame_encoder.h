@@ -4,23 +4,28 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 
 #include "base/status.h"
+#include "compression/column_frame.h"
 #include "compression/frame_codec.h"
-#include "compression/record_frame_encoder.h"
 
 namespace rangesort::compression {
 
-// Returns only frames that libzstd has written, or has decoded to their content, so that a hash of
-// the stored bytes proves the content. Not thread-safe.
+// What is written instead of libzstd's frames, where it suits the records.
+enum class RecordFrameFormat : uint8_t { kZstd, kColumns };
+
+// Returns only frames that libzstd has written, or that the readers' decoder has decoded to their
+// content, so that a hash of the stored bytes proves the content. Not thread-safe.
 class FrameEncoder {
  public:
-  static constexpr size_t kWorkspaceBytes = 638 * kKiB;
+  static constexpr size_t kWorkspaceBytes = kColumnWorkspaceBytes;
 
   // `workspace` is 8-byte aligned and outlives the encoder.
-  FrameEncoder(std::span<std::byte> workspace, uint32_t record_size);
+  FrameEncoder(std::span<std::byte> workspace, uint32_t record_size,
+               RecordFrameFormat format = RecordFrameFormat::kZstd);
 
   // Returns the frame, a prefix of `output`, which holds get_max_frame_bytes. `content` is whole
   // records, of at most kMaxFrameContentBytes. The file has at least `known_file_bytes` of content.
@@ -28,12 +33,19 @@ class FrameEncoder {
                                                   uint64_t known_file_bytes,
                                                   std::span<std::byte> output);
 
-  // Returns the number of frames so far that RecordFrameEncoder wrote.
+  // Returns the number of frames so far that libzstd did not write.
   uint64_t get_record_frame_count() const { return record_frame_count_; }
 
  private:
+  // Returns the size of a frame of its content in its output, or 0.
+  using RecordEncoder = std::function<size_t(std::span<const std::byte>, std::span<std::byte>)>;
+
   bool is_probe_due() const;
-  Result<size_t> probe_encoders(std::span<const std::byte> content, std::span<std::byte> output);
+  RecordEncoder learn_record_encoder(std::span<const std::byte> content,
+                                     uint64_t known_file_bytes) const;
+  bool decodes_to_content(std::span<const std::byte> frame, std::span<const std::byte> content);
+  Result<size_t> probe_encoders(std::span<const std::byte> content, uint64_t known_file_bytes,
+                                std::span<std::byte> output);
   Result<size_t> encode_with_chosen_encoder(std::span<const std::byte> content,
                                             std::span<std::byte> output);
   Result<size_t> encode_with_library(std::span<const std::byte> content,
@@ -43,11 +55,12 @@ class FrameEncoder {
                            size_t max_frame_bytes);
 
   const uint32_t record_size_;
+  const RecordFrameFormat format_;
   // The two encoders and the decoded content use this in turn.
   std::span<std::byte> workspace_;
   std::span<std::byte> decoder_workspace_;
   std::optional<LibraryFrameEncoder> library_encoder_;  // Present while it has the workspace.
-  std::optional<RecordFrameEncoder> record_encoder_;    // Present while it is chosen.
+  RecordEncoder record_encoder_;                        // Present while it is chosen.
   ZSTD_DCtx_s* decoder_ = nullptr;
 
   bool may_probe_;

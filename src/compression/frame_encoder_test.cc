@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/test_records.h"
+#include "compression/record_frame_encoder.h"
 #include "compression/record_matcher.h"
 
 namespace rangesort::compression {

@@ -14,6 +14,8 @@ inline constexpr size_t kFramePrefixBytes = 5;
 inline constexpr size_t kContentSizeBytes = 4;
 inline constexpr size_t kChecksumBytes = 4;  // Of XXH64.
 
+inline constexpr size_t kMaxFrameContentBytes = size_t{1} << 18;  // In a range file.
+
 inline constexpr size_t kBlockHeaderBytes = 3;
 inline constexpr size_t kMaxBlockContentBytes = size_t{1} << 17;
 

@@ -6,13 +6,10 @@
 #include <cstdint>
 #include <span>
 
-#include "base/sizes.h"
 #include "compression/block_writer.h"
 #include "compression/record_fields.h"
 
 namespace rangesort::compression {
-
-inline constexpr size_t kMaxFrameContentBytes = 256 * kKiB;
 
 // Requires has_avx2(). Not thread-safe.
 class RecordFrameEncoder {

@@ -74,6 +74,11 @@ Status inspect_input(const sort::RecordFormat& format, const proto::JobRequest& 
     return format.has_rows() ? listing.status() : Status();
   }
   proto::set_record_format(listing->format, submission.request);
+  if (submission.request.has_text_format() &&
+      submission.request.compression() == proto::COMPRESSION_COLUMNS) {
+    return absl::InvalidArgumentError(
+        "compression=columns needs records of fixed width; use --compression zstd for text");
+  }
   submission.notices = std::move(listing->notices);
   inherit_columns(listing->columns, format, submission);
   submission.provenance = std::move(listing->provenance);

@@ -1,5 +1,7 @@
 #include "input/content_stream.h"
 
+#include "compression/column_frame.h"
+
 #include <algorithm>
 #include <vector>
 
@@ -26,8 +28,10 @@ proto::Compression identify_frame(std::string_view start) {
   };
   if (matches(start, kGzipSignature)) return proto::COMPRESSION_GZIP;
   const bool is_skippable = (start[0] & 0xf0) == 0x50 && matches(start.substr(1), "\x2a\x4d\x18");
-  return is_skippable || matches(start, "\x28\xb5\x2f\xfd") ? proto::COMPRESSION_ZSTD
-                                                            : proto::COMPRESSION_NONE;
+  return is_skippable || matches(start, "\x28\xb5\x2f\xfd") ||
+                 matches(start, compression::kColumnFrameMagic)
+             ? proto::COMPRESSION_ZSTD
+             : proto::COMPRESSION_NONE;
 }
 
 std::string_view get_format_name(const proto::InputFile& file) {
@@ -44,7 +48,7 @@ ContentStream::ContentStream(const proto::InputFile& file, const FrameBoundary& 
       request_index_(request_index),
       decoder_(file.compression() == proto::COMPRESSION_GZIP
                    ? compression::make_gzip_decoder()
-                   : compression::make_zstd_decoder(workspace)),
+                   : compression::make_frame_stream_decoder(workspace)),
       position_(start.position),
       frame_offset_(start.position.compressed_offset),
       frame_checksums_(start.digest.value_or(0)) {}

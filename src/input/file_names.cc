@@ -353,9 +353,10 @@ bool InputMatcher::is_selected(const std::string& url) const {
 }
 
 void mark_compression(proto::InputFile& file) {
-  const std::string_view extension = std::string_view(file.url()).substr(file.url().rfind('.') + 1);
-  const bool is_gzip = is_equal_ignoring_case(extension, "gz");
-  if (!is_gzip && !is_equal_ignoring_case(extension, "zst")) return;
+  const std::string_view url = file.url();
+  const std::string_view extension = url.substr(remove_compression_extension(url).size());
+  if (extension.empty()) return;
+  const bool is_gzip = is_equal_ignoring_case(extension, ".gz");
   file.set_compression(is_gzip ? proto::COMPRESSION_GZIP : proto::COMPRESSION_ZSTD);
   file.set_compressed_bytes(file.size_bytes());
   file.set_size_bytes(0);

@@ -23,6 +23,7 @@ std::vector<Format> make_formats() {
       {"zstd data", "\x28\xb5\x2f\xfd",
        Regex(R"([\x00\x04\x20\x24\x40\x44\x60\x64\x80\x84\xa0\xa4\xc0\xc4\xe0\xe4])")},
       {"zstd data", "P*M\x18", Regex(R"(\x04\x00\x00\x00)")},
+      {"column frames of rangesort", "\x8eRSC", Regex(R"(\x04)")},
       {"LZ4 data", "\x04\x22\x4d\x18", Regex(R"([\x40-\x7f][\x40\x50\x60\x70])")},
       {"bzip2 data", "BZh", Regex(R"([1-9]1AY&SY)")},
       {"xz data", "\xfd", Regex(R"(7zXZ\x00\x00)")},

@@ -214,7 +214,7 @@ Result<proto::InputFile> pin_range_file(const std::string& output_url, const Man
 void describe_range_content(const Manifest& manifest, const ManifestRange& range,
                             proto::InputFile& file) {
   if (!manifest.is_compressed()) return;
-  file.set_compression(manifest.compression);
+  file.set_compression(proto::COMPRESSION_ZSTD);
   file.set_compressed_bytes(range.size_bytes);
   file.set_size_bytes(manifest.count_units(range) * manifest.record_size);
 }

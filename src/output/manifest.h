@@ -23,6 +23,8 @@ inline constexpr uint32_t kCompressedManifestFormatVersion = 2;
 inline constexpr uint32_t kSupersedingManifestFormatVersion = 3;
 // For the text formats, whose files earlier releases would take for records of fixed width.
 inline constexpr uint32_t kTextManifestFormatVersion = 4;
+// Earlier releases would report column frames as damage.
+inline constexpr uint32_t kColumnsManifestFormatVersion = 5;
 using storage::kManifestName;
 
 struct ManifestRange {

@@ -176,6 +176,7 @@ DatasetMembership decode_membership(const JsonField& dataset) {
 }
 
 uint32_t get_format_version(const Manifest& manifest) {
+  if (manifest.compression == proto::COMPRESSION_COLUMNS) return kColumnsManifestFormatVersion;
   if (manifest.text) return kTextManifestFormatVersion;
   if (manifest.dataset && manifest.dataset->supersedes_outputs) {
     return kSupersedingManifestFormatVersion;
@@ -186,11 +187,14 @@ uint32_t get_format_version(const Manifest& manifest) {
 Result<proto::Compression> decode_compression(const JsonField& root) {
   const uint64_t version = root["format_version"].get_unsigned();
   const std::string name = root.has_member("compression") ? root["compression"].get_string() : "";
-  if (version != kCompressedManifestFormatVersion && name.empty()) return proto::COMPRESSION_NONE;
+  const bool has_columns = version == kColumnsManifestFormatVersion;
+  if (version != kCompressedManifestFormatVersion && !has_columns && name.empty())
+    return proto::COMPRESSION_NONE;
+  const proto::Compression expected =
+      has_columns ? proto::COMPRESSION_COLUMNS : proto::COMPRESSION_ZSTD;
   if (version >= kCompressedManifestFormatVersion &&
-      name == proto::get_output_compression_name(proto::COMPRESSION_ZSTD)) {
-    return proto::COMPRESSION_ZSTD;
-  }
+      name == proto::get_output_compression_name(expected))
+    return expected;
   return make_error(StatusCode::kDataLoss, "compression=\"{}\" is invalid in format_version={}",
                     name, version);
 }
@@ -286,7 +290,7 @@ Result<Manifest> parse_manifest(std::string_view content) {
   if (!document.contains("ranges") && !document.contains("job_id")) {
     return make_error(StatusCode::kNotFound, "not a rangesort manifest");
   }
-  RS_RETURN_IF_ERROR(check_format_version(document, kTextManifestFormatVersion));
+  RS_RETURN_IF_ERROR(check_format_version(document, kColumnsManifestFormatVersion));
   const JsonField root(document, "", error);
   decode_scalars(root, manifest);
   if (root.has_member("dataset")) manifest.dataset = decode_membership(root["dataset"]);

@@ -34,7 +34,7 @@ class RawRangeWriter final : public RangeWriter {
 Result<std::unique_ptr<RangeWriter>> RangeWriter::create(storage::Storage& storage,
                                                          const Options& options,
                                                          std::span<std::byte> buffer) {
-  if (options.compression == proto::COMPRESSION_ZSTD) {
+  if (options.compression != proto::COMPRESSION_NONE) {
     return create_zstd_range_writer(storage, options, buffer);
   }
   std::optional<uint64_t> size_bytes;

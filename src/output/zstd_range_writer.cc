@@ -93,7 +93,10 @@ class ZstdRangeWriter final : public RangeWriter {
             take_prefix(workspace, kMaxBlockBytes)
                 .first(size_t{get_block_record_count(options.record_size)} * options.record_size)),
         frame_(workspace.last(compression::get_max_frame_bytes(kMaxBlockBytes))),
-        encoder_(workspace.first(workspace.size() - frame_.size()), options.record_size),
+        encoder_(workspace.first(workspace.size() - frame_.size()), options.record_size,
+                 options.compression == proto::COMPRESSION_COLUMNS
+                     ? compression::RecordFrameFormat::kColumns
+                     : compression::RecordFrameFormat::kZstd),
         stored_hasher_(get_block_bytes(options.record_size)) {}
 
   Status append_records(const storage::FileSegment& records,

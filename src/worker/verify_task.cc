@@ -69,9 +69,11 @@ Status verify_records(const proto::VerifyTask& task, proto::InputFile file, uint
                       std::span<std::byte> buffer, TaskContext& context) {
   const proto::RangeFile& expected = task.file();
   const uint32_t record_size = task.format().record_size();
-  if (task.compression() != proto::COMPRESSION_NONE) file.set_compressed_bytes(file.size_bytes());
+  if (task.compression() != proto::COMPRESSION_NONE) {
+    file.set_compression(proto::COMPRESSION_ZSTD);
+    file.set_compressed_bytes(file.size_bytes());
+  }
   file.set_size_bytes(proto::get_record_bytes(expected, record_size));
-  file.set_compression(task.compression());
   proto::ScanTask scan;
   *scan.add_extents() = storage::make_extent(file, 0, file.size_bytes());
   scan.set_record_size(record_size);

@@ -124,7 +124,7 @@ def test_reader_refuses_damaged_or_newer_manifest(cluster, storage):
     for change, error_type in [({"ranges": manifest["ranges"][1:]}, rangesort.DataLossError),
                                ({"ranges": manifest["ranges"][::-1]}, rangesort.DataLossError),
                                ({"record_size": 50}, rangesort.DataLossError),
-                               ({"format_version": 5}, NotImplementedError)]:
+                               ({"format_version": 6}, NotImplementedError)]:
         storage.write_file("copy/_manifest.json", serialize_manifest({**manifest, **change}))
         with pytest.raises(error_type, match="_manifest.json"):
             rangesort.SortedOutput(storage.get_url("copy"))

@@ -77,12 +77,13 @@ def test_frames_are_independent_checksummed_blocks(cluster, storage, record_size
 
 
 @pytest.mark.all_storages
-def test_readers_give_the_results_of_raw_outputs(cluster):
+@pytest.mark.parametrize("codec", ["zstd", "columns"])
+def test_readers_give_the_results_of_raw_outputs(cluster, codec):
     records = make_skewed_records()
     records[:, 40:] = ord("x")
     raw, compressed = (get_output_url(publish_records(
         cluster, records, output=compression, compression=compression, columns="note=40:8:text"))
-        for compression in ("none", "zstd"))
+        for compression in ("none", codec))
     late = get_output_url(publish_records(cluster, make_records(5000, 1000, seed=5),
                                           directory="late-input", output="late"))
     hot_key = f"0x{HOT_PARCEL_ID.hex()}"
@@ -101,7 +102,7 @@ def test_readers_give_the_results_of_raw_outputs(cluster):
     for name in ("record_count", "size_bytes", "checksum", "valsort_checksum"):
         assert actual[name] == expected[name]
     listing = json.loads(cluster.run_command("ranges", compressed, "--json").stdout)
-    assert listing["compression"] == "zstd" and get_stored_bytes(listing) < records.size / 3
+    assert listing["compression"] == codec and get_stored_bytes(listing) < records.size / 3
 
 
 def test_empty_output_is_readable(cluster):
@@ -127,7 +128,7 @@ def test_compression_is_part_of_the_identity_of_a_job(cluster, storage, tmp_path
         assert "compression" in result.stderr
     job_id = check_output(job)["job_id"]
     assert cluster.run_job(job)["job_id"] == job_id
-    assert "is not none or zstd" in cluster.run_command(
+    assert "is not none, zstd or columns" in cluster.run_command(
         "sort", *raw_job.get_options(), "--compression", "gzip", expected_status=2).stderr
 
 

@@ -5,6 +5,7 @@ import json
 import numpy as np
 import xxhash
 
+from support.column_frames import decode_file
 from support.records import normalize_field, normalize_keys, sort_records, view_as_strings
 from support.zstd_files import decompress
 
@@ -41,7 +42,8 @@ def check_output(job, is_cleaned_up=True):
     manifest = read_manifest(job)
     expected_records = sort_records(job.records, job.key)
     record_counts = [entry["record_count"] for entry in manifest["ranges"]]
-    assert manifest["format_version"] == (2 if job.is_compressed else 1)
+    assert manifest["format_version"] == (
+        5 if job.has_column_frames else 2 if job.is_compressed else 1)
     assert manifest["record_size"] == job.records.shape[1]
     assert manifest["record_count"] == sum(record_counts) == len(expected_records)
     boundaries = np.cumsum([0, *record_counts])
@@ -53,7 +55,8 @@ def check_output(job, is_cleaned_up=True):
                          view_as_strings(normalize_field(expected_records, job.key.split(",")[0])))
     if job.storage.name == "posix":
         paths = [entry["path"] for entry in manifest["ranges"]]
-        extension = ".dat.zst" if job.is_compressed else ".dat"
+        extension = (".dat.rscol" if job.has_column_frames else
+                     ".dat.zst" if job.is_compressed else ".dat")
         assert paths == [f"part-{index:05}{extension}" for index in range(len(paths))]
     if is_cleaned_up:
         assert list_leftovers(job) == []
@@ -66,6 +69,8 @@ def check_range(job, entry, expected_records):
     assert len(content) == entry["size_bytes"], entry
     if job.is_compressed:
         content = decompress(content)
+    if job.has_column_frames:
+        content = decode_file(content)
     assert len(content) == expected_records.size > 0, entry
     records = np.frombuffer(content, np.uint8).reshape(expected_records.shape)
     wrong_indexes = np.flatnonzero((records != expected_records).any(axis=1))

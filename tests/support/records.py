@@ -86,6 +86,10 @@ class Job:
     def is_compressed(self):
         return ("--compression", "zstd") in zip(self.options, self.options[1:])
 
+    @property
+    def has_column_frames(self):
+        return ("--compression", "columns") in zip(self.options, self.options[1:])
+
     def replace(self, **changes):
         return dataclasses.replace(self, **changes)
 
