@@ -30,7 +30,7 @@ static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::array<char, 8> kRunMagic = {'R', 'S', 'O', 'R', 'T', 'R', 'U', 'N'};
 inline constexpr std::array<char, 8> kPartialRunMagic = {'R', 'S', 'O', 'R', 'T', 'E', 'N', 'D'};
-inline constexpr uint32_t kRunFormatVersion = 2;
+inline constexpr uint32_t kRunFormatVersion = 3;
 inline constexpr size_t kEntriesPerIndexPage = 64;
 
 // The start of a block, or the end of the last block.
