@@ -70,6 +70,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [holder-liveness](holder-liveness.md): telling a busy holder from an unreachable one.
 - [fault-costs](fault-costs.md): what a lost worker or store host costs, and why.
 - [host-faults](host-faults.md): a slow disk and a partition on hosts with several workers.
+- [run-recovery](run-recovery.md): lost streams are recomputed in segments, and without finished ranges.
 - [run-replication](run-replication.md): copying runs to a second host; measured and rejected.
 
 ## Storage
