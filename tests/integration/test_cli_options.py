@@ -61,7 +61,7 @@ def test_missing_command_lists_commands(cluster):
     (f"{SORT} --stabel", 'unknown argument "--stabel"'),
     ("sort --output output --key 0:10", "--input or --input-list is required"),
     ("sort --input input --key 0:10", "--output is required"),
-    ("sort --input input --output output", "--key is required"),
+    ("sort --input input --output output --record-size 100", "--key is required"),
     ("sort --input input --output output --key 95:10", "95:10"),
     ("sort --input '' --output output --key 0:10", "--input: the value is empty"),
     (f"{SORT} --output other", "--output"),
