@@ -1,16 +1,19 @@
 #include "storage/http_client.h"
 
 #include <absl/strings/ascii.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
+#include <list>
 
 namespace rangesort::storage {
 namespace {
 
 namespace http = boost::beast::http;
+using Clock = std::chrono::steady_clock;
 
 constexpr size_t kReadBytes = 16 * kKiB;
 constexpr size_t kMaxHeaderBytes = 64 * kKiB;
@@ -32,7 +35,19 @@ class ResponseReader {
   ResponseReader(HttpStream& stream, const HttpClientRequest& request)
       : stream_(stream), request_(request) {}
 
+  // Returns whether a byte has arrived or the connection has ended. A readable socket does not show
+  // that, because TLS sends messages of its own.
+  bool has_reply_started() {
+    if (input_.size() > 0 || !read_status_.ok()) return true;
+    const Result<std::optional<size_t>> size_bytes = stream_.try_read(prepare_input());
+    read_status_ = size_bytes.status();
+    if (!size_bytes.ok()) return true;
+    input_.commit(size_bytes->value_or(0));
+    return size_bytes->has_value();
+  }
+
   Result<HttpClientResponse> read_response() {
+    RS_RETURN_IF_ERROR(read_status_);
     RS_RETURN_IF_ERROR(read_final_header());
     HttpClientResponse response{.status_code = parser_->get().result_int()};
     for (const auto& field : parser_->get()) {
@@ -60,6 +75,10 @@ class ResponseReader {
   }
 
  private:
+  std::span<char> prepare_input() {
+    return {static_cast<char*>(input_.prepare(kReadBytes).data()), kReadBytes};
+  }
+
   // Skips interim replies, such as the 100 Continue that some proxies send unasked.
   Status read_final_header() {
     for (int reply_count = 0; reply_count <= kMaxInterimReplyCount; ++reply_count) {
@@ -80,9 +99,7 @@ class ResponseReader {
     if (!error || error == http::error::need_buffer) return {};
     if (error != http::error::need_more) return make_reply_error(error.message());
     if (input_.size() > kMaxHeaderBytes) return make_reply_error("a chunk header is too long");
-    RS_ASSIGN_OR_RETURN(
-        const size_t size_bytes,
-        stream_.read_some({static_cast<char*>(input_.prepare(kReadBytes).data()), kReadBytes}));
+    RS_ASSIGN_OR_RETURN(const size_t size_bytes, stream_.read_some(prepare_input()));
     input_.commit(size_bytes);
     if (size_bytes > 0) return {};
     if (parser_->is_header_done()) parser_->put_eof(error);
@@ -130,6 +147,7 @@ class ResponseReader {
   boost::beast::flat_buffer input_;
   std::optional<http::response_parser<http::buffer_body>> parser_;  // Serves one reply.
   bool has_read_directly_ = false;
+  Status read_status_;  // Of has_reply_started().
 };
 
 Status write_request(HttpStream& stream, std::string_view target,
@@ -153,20 +171,82 @@ Status write_request(HttpStream& stream, std::string_view target,
   return request.stream_body ? request.stream_body(stream) : stream.write_fully(request.body);
 }
 
-Result<HttpClientResponse> exchange_messages(HttpStream& stream, ResponseReader& reader,
-                                             std::string_view target,
-                                             const HttpClientRequest& request) {
-  const std::stop_callback interrupt_stream(request.stop_token,
-                                            [&] { stream.interrupt_transfers(); });
-  RS_RETURN_IF_ERROR(stream.complete_handshake());
-  const Status write_status = write_request(stream, target, request);
-  if (!write_status.ok() && !absl::IsUnavailable(write_status)) return write_status;
-  // A server may refuse a request and close the connection without reading the body.
-  if (!write_status.ok() && !stream.is_readable()) return write_status;
-  Result<HttpClientResponse> response = reader.read_response();
-  if (!write_status.ok() && (!response.ok() || response->is_success())) return write_status;
-  if (response.ok()) response->longest_wait = stream.take_longest_wait();
-  return response;
+// One request and its reply on one connection, which is closed unless it returns to the pool.
+class Exchange {
+ public:
+  Exchange(HttpConnectionPool& pool, HttpConnection connection, const HttpClientRequest& request)
+      : pool_(pool),
+        connection_(std::move(connection)),
+        request_(request),
+        reader_(connection_.stream, request),
+        stop_callback_(std::in_place, request.stop_token,
+                       [this] { connection_.stream.interrupt_transfers(); }) {}
+
+  // finish() returns any error.
+  void send_request(std::string_view target, std::chrono::milliseconds timeout) {
+    HttpStream& stream = connection_.stream;
+    stream.set_timeout(timeout);
+    write_status_ = stream.complete_handshake();
+    if (!write_status_.ok()) return;
+    write_status_ = write_request(stream, target, request_);
+    // A server may refuse a request and close the connection without reading the body.
+    expects_reply_ =
+        write_status_.ok() || (absl::IsUnavailable(write_status_) && stream.is_readable());
+  }
+
+  bool is_waiting() { return write_status_.ok() && !reader_.has_reply_started(); }
+  const HttpConnection& get_connection() const { return connection_; }
+
+  Result<HttpClientResponse> finish(std::chrono::milliseconds timeout) {
+    connection_.stream.set_timeout(timeout);
+    Result<HttpClientResponse> response = read_response();
+    stop_callback_.reset();
+    if (response.ok() ? response->status_code >= 500 : absl::IsUnavailable(response.status())) {
+      pool_.record_failure(connection_.peer);
+    } else if (response.ok() && reader_.is_stream_reusable() &&
+               (response->is_success() || (request_.body.empty() && !request_.stream_body))) {
+      pool_.add_idle_connection(std::move(connection_));
+    }
+    return response;
+  }
+
+ private:
+  Result<HttpClientResponse> read_response() {
+    if (!expects_reply_) return write_status_;
+    Result<HttpClientResponse> response = reader_.read_response();
+    if (!write_status_.ok() && (!response.ok() || response->is_success())) return write_status_;
+    if (response.ok()) response->longest_wait = connection_.stream.take_longest_wait();
+    return response;
+  }
+
+  HttpConnectionPool& pool_;
+  HttpConnection connection_;
+  const HttpClientRequest& request_;
+  ResponseReader reader_;
+  std::optional<std::stop_callback<std::function<void()>>> stop_callback_;
+  Status write_status_;
+  bool expects_reply_ = false;
+};
+
+using Exchanges = std::list<Exchange>;
+
+// Returns the oldest exchange that no longer waits, or the end at `deadline`.
+Exchanges::iterator wait_for_reply(Exchanges& exchanges, Clock::time_point deadline) {
+  while (true) {
+    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    std::vector<pollfd> sockets;
+    for (auto exchange = exchanges.begin(); exchange != exchanges.end(); ++exchange) {
+      if (!exchange->is_waiting()) return exchange;
+      sockets.push_back({.fd = exchange->get_connection().stream.get_socket(), .events = POLLIN});
+    }
+    if (remaining.count() <= 0) return exchanges.end();
+    ::poll(sockets.data(), sockets.size(), static_cast<int>(remaining.count()));
+  }
+}
+
+// The server may yet answer another request for the same read.
+bool is_transient_failure(const Result<HttpClientResponse>& response) {
+  return !response.ok() || response->status_code >= 500 || response->status_code == 429;
 }
 
 }  // namespace
@@ -188,17 +268,35 @@ Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
                                               request.stop_token));
     has_connected_ = true;
   }
-  connection->stream.set_timeout(timeout);
-  ResponseReader reader(connection->stream, request);
-  Result<HttpClientResponse> response =
-      exchange_messages(connection->stream, reader, target, request);
-  if (response.ok() ? response->status_code >= 500 : absl::IsUnavailable(response.status())) {
-    pool_.record_failure(connection->peer);
-  } else if (response.ok() && reader.is_stream_reusable() &&
-             (response->is_success() || (request.body.empty() && !request.stream_body))) {
-    pool_.add_idle_connection(*std::move(connection));
+  Exchanges exchanges;
+  exchanges.emplace_back(pool_, *std::move(connection), request).send_request(target, timeout);
+  if (request.method != "GET" && request.method != "HEAD") return exchanges.front().finish(timeout);
+
+  const Clock::time_point start_time = Clock::now();
+  const Clock::time_point deadline = start_time + timeout;
+  const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
+      std::min(hedging_policy_.get_delay(), request.max_hedge_delay));
+  for (size_t request_count = 1;;) {
+    const auto exchange = wait_for_reply(exchanges, std::min(Clock::now() + delay, deadline));
+    if (exchange != exchanges.end()) {
+      const Clock::duration latency = Clock::now() - start_time;
+      Result<HttpClientResponse> response = exchange->finish(timeout);
+      exchanges.erase(exchange);
+      if (!is_transient_failure(response)) hedging_policy_.record_latency(latency);
+      if (!is_transient_failure(response) || exchanges.empty()) return response;
+    } else if (Clock::now() >= deadline) {
+      pool_.record_failure(exchanges.front().get_connection().peer);
+      return make_stall_error(timeout);
+    } else if (request_count < HedgingPolicy::kMaxRequestCount &&
+               hedging_policy_.try_start_hedge()) {
+      ++request_count;
+      pool_.demote_peer(exchanges.back().get_connection().peer);
+      // No reply is read meanwhile, so this gets a short timeout.
+      Result<HttpConnection> hedge = pool_.open_connection(address, delay, request.stop_token);
+      if (!hedge.ok()) continue;
+      exchanges.emplace_back(pool_, *std::move(hedge), request).send_request(target, delay);
+    }
   }
-  return response;
 }
 
 }  // namespace rangesort::storage

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/sizes.h"
+#include "storage/hedging_policy.h"
 #include "storage/http_connection_pool.h"
 
 namespace rangesort::storage {
@@ -34,6 +35,8 @@ struct HttpClientRequest {
   std::optional<std::chrono::milliseconds> connect_timeout;  // Default: that of the request.
   // For a retry: a load balancer may route a new connection to another server.
   bool needs_new_connection = false;
+  // Limits HedgingPolicy's delay for a GET or HEAD.
+  HedgingPolicy::Duration max_hedge_delay = HedgingPolicy::Duration::max();
 };
 
 struct HttpClientResponse {
@@ -54,8 +57,10 @@ class HttpClient {
   // Uses HTTPS unless `certificates` is null.
   explicit HttpClient(net::CertificateStore certificates) : pool_(std::move(certificates)) {}
 
-  // Sends `request` once. Errors and `timeout` are as in HttpStream. After a transient error
-  // or a server error, later requests prefer the other addresses of the host.
+  // Does not retry `request`, but hedges a GET or HEAD: while it has no first byte, HedgingPolicy
+  // may have it sent on further connections, and only the first reply is read. Errors and `timeout`
+  // are as in HttpStream. After a transient error or a server error, later requests prefer the
+  // other addresses of the host.
   Result<HttpClientResponse> send_request(const net::Address& address, std::string_view target,
                                           const HttpClientRequest& request,
                                           std::chrono::milliseconds timeout);
@@ -64,6 +69,7 @@ class HttpClient {
 
  private:
   HttpConnectionPool pool_;
+  HedgingPolicy hedging_policy_;
   std::atomic<bool> has_connected_ = false;
 };
 

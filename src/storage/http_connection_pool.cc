@@ -54,9 +54,14 @@ void HttpConnectionPool::add_idle_connection(HttpConnection connection) {
 }
 
 void HttpConnectionPool::record_failure(const net::SocketAddress& peer) {
+  demote_peer(peer);
   const MutexLock lock(&mutex_);
   std::erase_if(idle_connections_,
                 [&](const IdleConnection& idle) { return idle.connection.peer == peer; });
+}
+
+void HttpConnectionPool::demote_peer(const net::SocketAddress& peer) {
+  const MutexLock lock(&mutex_);
   std::erase(failed_peers_, peer);
   failed_peers_.push_back(peer);
   if (failed_peers_.size() > kMaxFailedPeerCount) failed_peers_.erase(failed_peers_.begin());

@@ -36,7 +36,10 @@ class HttpConnectionPool {
 
   void add_idle_connection(HttpConnection connection);
 
-  // Closes the idle connections to `peer`, and makes it the last choice for new ones.
+  // Makes `peer` the last choice for new connections.
+  void demote_peer(const net::SocketAddress& peer);
+
+  // Demotes `peer`, and closes the idle connections to it.
   void record_failure(const net::SocketAddress& peer);
 
  private:

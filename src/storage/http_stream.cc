@@ -19,6 +19,10 @@ void set_min_readable_bytes(int socket, int size_bytes) {
 
 }  // namespace
 
+Status make_stall_error(std::chrono::milliseconds timeout) {
+  return make_error(StatusCode::kUnavailable, "no progress within timeout_ms={}", timeout.count());
+}
+
 Status HttpStream::complete_handshake() {
   if (has_completed_handshake_) return {};
   Status status = net::complete_handshake(*stream_, timeout_);
@@ -38,7 +42,6 @@ Status HttpStream::write_fully(std::string_view data, bool has_more) {
   return {};
 }
 
-// Returns nothing if no byte has arrived.
 Result<std::optional<size_t>> HttpStream::try_read(std::span<char> buffer) {
   const Result<size_t> size_bytes = stream_->read_some(std::as_writable_bytes(buffer));
   if (!size_bytes.ok() && net::is_end_of_stream(size_bytes.status())) return 0;
@@ -79,7 +82,7 @@ Status HttpStream::wait_for_event(short event) {
   longest_wait_ = std::max(longest_wait_, std::chrono::round<std::chrono::milliseconds>(
                                               std::chrono::steady_clock::now() - start_time));
   if (is_ready) return {};
-  return make_error(StatusCode::kUnavailable, "no progress within timeout_ms={}", timeout_.count());
+  return make_stall_error(timeout_);
 }
 
 }  // namespace rangesort::storage

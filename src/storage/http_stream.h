@@ -13,6 +13,8 @@
 
 namespace rangesort::storage {
 
+Status make_stall_error(std::chrono::milliseconds timeout);
+
 // A blocking TCP or TLS connection to an HTTP server. Errors are kUnavailable, except for a
 // rejected certificate (kUnauthenticated). Not thread-safe, except for interrupt_transfers().
 class HttpStream {
@@ -38,6 +40,11 @@ class HttpStream {
   // part of that, because a wakeup for each packet costs as much as copying it.
   Result<size_t> read_large_part(std::span<char> buffer);
 
+  // As read_some, but returns nothing instead of waiting.
+  Result<std::optional<size_t>> try_read(std::span<char> buffer);
+
+  int get_socket() const { return stream_->get_socket(); }
+
   // Returns whether the server has sent something or closed the connection.
   bool is_readable() const;
 
@@ -46,7 +53,6 @@ class HttpStream {
 
  private:
   Status wait_for_event(short event);
-  Result<std::optional<size_t>> try_read(std::span<char> buffer);
 
   std::unique_ptr<net::Stream> stream_;
   std::chrono::milliseconds timeout_{};

@@ -131,6 +131,7 @@ S3Request inherit_options(S3Request check, const S3Request& request) {
   check.http.stop_token = request.http.stop_token;
   check.http.needs_new_connection = request.http.needs_new_connection;
   check.is_paced = request.is_paced;
+  check.may_precede_lease = request.may_precede_lease;
   return check;
 }
 
@@ -223,7 +224,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   const std::string target = format_request_target(
       endpoint.bucket_path + "/" + (request.addresses_bucket ? "" : get_s3_key(request.url)),
       request.query);
-  if (request.is_paced && !request.is_best_effort) wait_for_pacer(request.http.stop_token);
+  if (request.is_paced && !request.is_best_effort) wait_for_pacer(request);
   const auto start_time = std::chrono::steady_clock::now();
   const S3Credentials credentials = credentials_->get_credentials();
   HttpClientRequest signed_request = request.http;
@@ -231,6 +232,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   const int64_t signing_unix_ms = get_unix_ms();
   sign_request(signed_request, target, credentials, settings_.region, signing_unix_ms);
   signed_request.connect_timeout = timeout;
+  if (request.may_precede_lease) signed_request.max_hedge_delay = kMaxLeaseRequestDelay;
   // MinIO may write an abandoned PUT to only half of its drives. Such an object can be neither read
   // nor shown to be absent, so no retry could replace it. See journal/fault-costs.md.
   Result<HttpClientResponse> reply =
@@ -354,9 +356,14 @@ Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
                                                                         : Status();
 }
 
-void S3Client::wait_for_pacer(const std::stop_token& stop_token) {
-  while (const std::optional wait = pacer_.try_start_request(std::chrono::steady_clock::now())) {
-    if (!sleep_unless_stopped(*wait, stop_token)) return;
+void S3Client::wait_for_pacer(const S3Request& request) {
+  using Clock = RequestPacer::Clock;
+  const Clock::time_point deadline =
+      request.may_precede_lease ? Clock::now() + kMaxLeaseRequestDelay : Clock::time_point::max();
+  while (const std::optional wait = pacer_.try_start_request(Clock::now())) {
+    const Clock::duration remaining = deadline - Clock::now();
+    if (!sleep_unless_stopped(std::min(*wait, remaining), request.http.stop_token)) return;
+    if (remaining <= *wait) return;
   }
 }
 

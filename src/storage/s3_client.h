@@ -15,6 +15,10 @@
 
 namespace rangesort::storage {
 
+// A leader writes every second, and a standby takes over after 3 s. This leaves 1.5 s for a hedge,
+// and is several times the usual latency of Amazon S3.
+inline constexpr std::chrono::milliseconds kMaxLeaseRequestDelay{500};
+
 struct S3Request {
   HttpClientRequest http;
   std::string url;                // Also named by errors.
@@ -34,6 +38,9 @@ struct S3Request {
   std::string required_url;
   // False for the few requests that must not queue behind others while the store throttles.
   bool is_paced = true;
+  // For a read that a leader may need between two leases: it waits for the pacer, and then without
+  // a hedge, for at most kMaxLeaseRequestDelay.
+  bool may_precede_lease = false;
   bool is_best_effort = false;  // One attempt, with a short timeout.
   // The store's refusal of the body's checksum is expected, and is kDataLoss without a retry.
   bool has_wrong_checksum = false;
@@ -77,7 +84,7 @@ class S3Client {
   // Returns kFailedPrecondition if request.url exists, and kNotFound if request.required_url does
   // not.
   Status check_absence(const S3Request& request, std::chrono::milliseconds timeout);
-  void wait_for_pacer(const std::stop_token& stop_token);
+  void wait_for_pacer(const S3Request& request);
 
   const S3Settings settings_;
   const std::unique_ptr<CredentialCache> credentials_;

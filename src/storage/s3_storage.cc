@@ -12,7 +12,7 @@
 #include "base/random_id.h"
 #include "base/random_number.h"
 #include "base/resource_limits.h"
-#include "storage/s3_hedging.h"
+#include "storage/s3_creation.h"
 #include "storage/s3_probe.h"
 #include "storage/s3_put.h"
 #include "storage/s3_upload.h"
@@ -115,7 +115,7 @@ Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory
   std::vector<FileInfo> files;
   // A leader lists its log between two leases.
   const KeyQuery query{.url_prefix = join_url(directory_url, "")};
-  RS_RETURN_IF_ERROR(visit_keys(query, /*is_hedged=*/true, [&](FileInfo file) {
+  RS_RETURN_IF_ERROR(visit_keys(query, /*may_precede_lease=*/true, [&](FileInfo file) {
     files.push_back(std::move(file));
     return true;
   }));
@@ -124,10 +124,10 @@ Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory
 }
 
 Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) {
-  return visit_keys(query, /*is_hedged=*/false, visit_key);
+  return visit_keys(query, /*may_precede_lease=*/false, visit_key);
 }
 
-Status S3Storage::visit_keys(const KeyQuery& query, bool is_hedged,
+Status S3Storage::visit_keys(const KeyQuery& query, bool may_precede_lease,
                              const std::function<bool(FileInfo)>& visit_key) {
   std::string url = query.url_prefix;
   if (url.ends_with('/')) url.pop_back();
@@ -138,12 +138,12 @@ Status S3Storage::visit_keys(const KeyQuery& query, bool is_hedged,
                               {"list-type", "2"},
                               {"prefix", get_s3_key(query.url_prefix)}},
                     .result_element = "ListBucketResult",
-                    .retries_html_page = !query.is_optional};
+                    .retries_html_page = !query.is_optional,
+                    .may_precede_lease = may_precede_lease};
   if (!query.is_recursive) request.query["delimiter"] = "/";
   if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
   while (true) {
-    RS_ASSIGN_OR_RETURN(const S3Response page, is_hedged ? send_hedged_read(*client_, request)
-                                                         : client_->send_request(request));
+    RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));
     RS_ASSIGN_OR_RETURN(std::vector<FileInfo> keys, parse_listed_keys(page, url));
     for (FileInfo& key : keys) {
       // Callers sort or delete what is listed.
@@ -212,8 +212,8 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
   if (get_s3_key(url).empty()) {
     return make_storage_error(StatusCode::kNotFound, url, "is a bucket, expected a file");
   }
-  const S3Request request{.http = {.method = "HEAD"}, .url = url};
-  Result<S3Response> response = send_hedged_read(*client_, request);
+  const S3Request request{.http = {.method = "HEAD"}, .url = url, .may_precede_lease = true};
+  Result<S3Response> response = client_->send_request(request);
   if (absl::IsPermissionDenied(response.status()) || absl::IsInvalidArgument(response.status())) {
     Status cause = client_->send_request(make_first_byte_request(url)).status();
     if (!cause.ok() && !absl::IsFailedPrecondition(cause)) return cause;

@@ -36,7 +36,7 @@ class S3Storage final : public ObjectStorage {
   Status stop_publishers(const std::string& staging_url) override;
 
  private:
-  Status visit_keys(const KeyQuery& query, bool is_hedged,
+  Status visit_keys(const KeyQuery& query, bool may_precede_lease,
                     const std::function<bool(FileInfo)>& visit_key);
   Status create_manifest(const std::string& url, const PublishRequest& request) override;
   Result<std::vector<std::string>> list_permits(const std::string& staging_url);

@@ -1,4 +1,4 @@
-#include "storage/s3_hedging.h"
+#include "storage/s3_creation.h"
 
 #include <optional>
 #include <thread>
@@ -11,9 +11,6 @@
 namespace rangesort::storage {
 namespace {
 
-// A leader writes every second, and a standby takes over after 3 s. This leaves 1.5 s for the
-// second request, and is several times the usual latency of Amazon S3.
-constexpr std::chrono::milliseconds kHedgeDelay{500};
 // A larger object can be late just because of its size.
 constexpr size_t kMaxHedgedBytes = kMiB;
 
@@ -32,9 +29,8 @@ HedgedResult send_hedged_request(S3Client& client, S3Request request) {
   request.http.stop_token = stop_source.get_token();
   std::optional<Result<S3Response>> second_response;
   std::jthread second_thread = start_thread([&, second_request = request]() mutable {
-    if (!sleep_unless_stopped(kHedgeDelay, stop_source.get_token())) return;
+    if (!sleep_unless_stopped(kMaxLeaseRequestDelay, stop_source.get_token())) return;
     second_request.http.needs_new_connection = true;
-    second_request.is_paced = false;
     second_response = client.send_request(second_request);
     if (reports_object_state(*second_response)) stop_source.request_stop();
   });
@@ -57,16 +53,12 @@ Status send_conditional_put(S3Client& client, const S3Request& request) {
     return attach_path({StatusCode::kUnavailable, status.message()}, request.url);
   }
   // One request may have found the object that the other had created.
-  const Result<S3Response> object =
-      send_hedged_read(client, {.http = {.method = "GET"}, .url = request.url});
+  const Result<S3Response> object = client.send_request(
+      {.http = {.method = "GET"}, .url = request.url, .may_precede_lease = true});
   return object.ok() && object->http.body == request.http.body ? Status() : status;
 }
 
 }  // namespace
-
-Result<S3Response> send_hedged_read(S3Client& client, const S3Request& request) {
-  return send_hedged_request(client, request).response;
-}
 
 Status create_object(S3Client& client, const std::string& url, std::string_view content) {
   S3Request request = make_put_request(url, content);

@@ -1,0 +1,41 @@
+#include "storage/hedging_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace rangesort::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+void record_latencies(HedgingPolicy& policy, int count, HedgingPolicy::Duration latency) {
+  for (int index = 0; index < count; ++index) policy.record_latency(latency);
+}
+
+int start_all_hedges(HedgingPolicy& policy) {
+  int hedge_count = 0;
+  while (policy.try_start_hedge()) ++hedge_count;
+  return hedge_count;
+}
+
+TEST(HedgingPolicyTest, DelayFollowsRecentLatenciesButNotTheirTail) {
+  HedgingPolicy policy;
+  EXPECT_EQ(policy.get_delay(), 500ms);
+  record_latencies(policy, 120, 200ms);
+  record_latencies(policy, 8, 5s);
+  EXPECT_EQ(policy.get_delay(), 400ms);
+  record_latencies(policy, 8, 5s);
+  EXPECT_EQ(policy.get_delay(), 10s);
+  record_latencies(policy, 128, 1ms);
+  EXPECT_EQ(policy.get_delay(), 250ms);
+}
+
+TEST(HedgingPolicyTest, HedgesAreLimitedToOneBurstAndATenthOfTheReads) {
+  HedgingPolicy policy;
+  record_latencies(policy, 10'000, 1ms);
+  EXPECT_EQ(start_all_hedges(policy), 16);
+  record_latencies(policy, 59, 1ms);
+  EXPECT_EQ(start_all_hedges(policy), 5);
+}
+
+}  // namespace
+}  // namespace rangesort::storage
