@@ -38,7 +38,7 @@ Seed 92047371 showed that the deletion of a bad stream's runs, for lack of scrat
 
 - CPU saturation delays one worker's heartbeat by 2 s before any other's (401005, 21042485). That is the evidence of a paused worker.
 - The rerun of a deleted run is the only task that can progress when all workers slow down, and gets a backup (21016860, 15069759, 15071286, 15097515, 22037508, 24001803). That is the evidence of a slow worker. Without the backup, every reduce would wait for a slow one.
-- On equally slow disks, a query waits 30 s behind the writes of a large map, and its holder counts as stalled (91020165). A timely probe cannot rule that out, because it reads only the first scratch disk.
+- On equally slow disks, a query waits 30 s behind the writes of a large map, and its holder counts as stalled (91020165; since reruns are divided into segments, that job is no longer late, so its test asserts the verdicts). A timely probe cannot rule that out, because it reads only the first scratch disk.
 - A disk that is behind on writes and then stalls is slow 3.6 s after the stall (92011190).
 - The 5 s of a verdict include the window of 2 s that first showed the holder behind, although the fault may have begun within it. Verdicts came 4.7 s after a slowdown by 20 (24017005), and 4.1 s after a stall (24017183). The checker found those disks slow 0.1 s and 0.6 s later. A later verdict was not tried.
 - One of two slow disks among three is found slow (92027966). The cause is not established; an idle holder's last rate may be too high.

@@ -21,7 +21,6 @@ TIME_LIMIT = "I8: a job finished late"
     for seed, violation, bug_number, cause in [
         (401005, RERUN_LIMIT, 118, "saturation_delays_one_heartbeat_first"),
         (21016860, RERUN_LIMIT, 118, "sole_rerun_gets_a_backup_in_a_general_slowdown"),
-        (91020165, TIME_LIMIT, 118, "write_backlog_delays_a_query"),
         (92011190, BUDGET, 118, "write_backlog_hastens_a_verdict"),
         (92027966, BUDGET, 118, "verdict_among_mostly_slow_disks"),
         (24001803, RERUN_LIMIT, 118, "reruns_get_backups_in_a_general_slowdown"),
@@ -37,6 +36,15 @@ def test_seed_stays_within_its_limits(seed, violation):
     assert result.returncode == 0 or f"FAILED seed={seed}: {violation}" in result.stdout, result
     with expect_bug():
         assert result.returncode == 0, result.stdout
+
+
+@mark_known_bug(118)
+def test_write_backlog_on_equally_slow_disks_degrades_no_holder():
+    result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--seed", "91020165"],
+                            capture_output=True, text=True)
+    assert result.returncode == 0 and "slow_disks=2" in result.stdout, result
+    with expect_bug():
+        assert "holder_degraded" not in result.stdout, result.stdout
 
 
 @mark_known_bug(118)
