@@ -8,6 +8,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 - [runs-belong-to-files](runs-belong-to-files.md): runs are named by content, so a changed input keeps its work.
 - [compressed-input](compressed-input.md): each stream is read once. Its second part, the measuring pass, is **replaced** by its first.
+- [inflate](inflate.md): our own inflater, checkpoints, and the second read by stored bytes. It **replaces** the choice of zlib in compressed-input.
+- [long-streams](long-streams.md): the largest gzip files in the map phase, and dividing bgzip files.
 - [duplicate-files](duplicate-files.md): when two files hold the same records. Its heads are **replaced** by overlap-rule.
 - [input-selection](input-selection.md): one walk for names, directories and globs. Its identity of a source is **replaced** by duplicate-files.
 - [input-identity](input-identity.md): versions, digests and inode numbers. Its recheck by digest tasks is **replaced** by runs-belong-to-files.
