@@ -1,5 +1,6 @@
 // The frames that `--compression columns` writes instead of zstd frames. See "Column frames" in
-// docs/formats.md.
+// docs/formats.md. They are 35 to 55% smaller, for less CPU time. They are off by default because
+// only rangesort reads them, and suit outputs that nothing else reads: journal/field-codec.md.
 #pragma once
 
 #include <cstddef>
