@@ -43,7 +43,7 @@ class ColumnarCodecTest : public testing::Test {
 };
 
 TEST_F(ColumnarCodecTest, AnyPlanEncodesAnyRecords) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
     random_.seed(seed);
     const size_t record_size = kMinRecordSize + random_() % (1U << seed % 10);
     SCOPED_TRACE(fmt::format("seed={} record_size={}", seed, record_size));

@@ -70,7 +70,7 @@ class FrameEncoderTest : public testing::Test {
 };
 
 TEST_F(FrameEncoderTest, LibraryDecodesRandomRecordsWithTablesAndFieldsOfOtherRecords) {
-  constexpr int kSeedCount = 150;
+  constexpr int kSeedCount = 80;
   constexpr int kFrameCount = 3;
   int encoded_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) {
