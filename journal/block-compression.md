@@ -1,6 +1,6 @@
 # Block compression
 
-[field-codec.md](field-codec.md) has since replaced the column codec and the price of 4 ns.
+[field-codec.md](field-codec.md) has since replaced the column codec.
 
 ## Problem
 

@@ -12,7 +12,8 @@ fields did not compress. The entropy of a depot run is about 9.4 bytes for each 
 A plan divides the record into fields: constants, packed bits, deltas of binary or decimal numbers,
 runs, dictionaries, and delimited text. The values of a run or dictionary, and each token of text, are
 again a table with a plan. The plan is the shortest path through the record's offsets, at the CPU time
-plus a price for each stored byte: 1 ns in local memory, 8 ns for other runs, and 16 ns for output.
+plus a price for each stored byte: 1 ns in local memory, 4 ns on a local disk, 8 ns for other runs, and
+16 ns for output.
 
 Each block describes itself, so holders still slice one mostly by copying bits: 4 us for half of 655
 records. Ten key lookups take 7 us, where they took about 1. The code is scalar and SSE2. Compiling
@@ -38,6 +39,8 @@ s/GB, and the shuffle from 18.2% to 14.9% of the input. LZ4 remains for rows and
   15%). A plan is therefore replaced when the stored fraction grows by half, and not when it falls.
 - A fraction of 1 hides every change of the records, so such a plan is learned again from 8 KiB at each
   probe. A test with four kinds of records in turn found that.
+- At 8 ns, `tiny-records` (8 random bytes) took 7% more CPU time for 17% fewer bytes. Runs that stay on
+  one machine therefore keep their price. Learning is 0.1 to 2.7% of a job of 400 MB.
 - Learning from a whole block takes 2 ms. The sample is at most 1/512 of a run.
 - **Failed:** a dictionary in one pass, with a branch for a new value. It has fewer instructions, and
   was 10 to 30% slower even for 32 values.

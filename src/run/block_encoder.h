@@ -10,7 +10,8 @@ namespace rangesort::run {
 
 // Nanoseconds to write, read and transfer one byte of a block. See journal/field-codec.md.
 inline constexpr double kDefaultStoredByteCost = 8.0;
-inline constexpr double kInMemoryStoredByteCost = 1.0;  // It reaches neither disk nor network.
+inline constexpr double kLocalDiskStoredByteCost = 4.0;  // It reaches no network.
+inline constexpr double kInMemoryStoredByteCost = 1.0;   // It reaches neither disk nor network.
 
 // Encodes the blocks of one run with the codec that suits its records, as measured on occasional
 // probe blocks. Not thread-safe.

@@ -70,17 +70,18 @@ Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPl
   const bool is_scarce = options.needs_compression || !scratch.try_reserve_bytes(file, max_bytes);
   // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
   const bool is_cached = scratch.get_used_bytes() <= estimate_cache_share_bytes() / 2;
-  run::RunWriteOptions write_options = {
-      .path = file.get_path(),
-      .name = summary.name,
-      .unit_count = unit_count,
-      .stored_byte_cost = is_cached && options.is_shuffle_local && !is_scarce
-                              ? run::kInMemoryStoredByteCost
-                              : run::kDefaultStoredByteCost,
-      .use_direct_io = !is_cached,
-      .staging = staging,
-      .annotation = summary.annotation,
-      .omitted = summary.omitted};
+  const double local_byte_cost =
+      is_cached ? run::kInMemoryStoredByteCost : run::kLocalDiskStoredByteCost;
+  run::RunWriteOptions write_options = {.path = file.get_path(),
+                                        .name = summary.name,
+                                        .unit_count = unit_count,
+                                        .stored_byte_cost = options.is_shuffle_local && !is_scarce
+                                                                ? local_byte_cost
+                                                                : run::kDefaultStoredByteCost,
+                                        .use_direct_io = !is_cached,
+                                        .staging = staging,
+                                        .annotation = summary.annotation,
+                                        .omitted = summary.omitted};
   if (is_scarce) {
     write_options.on_growth = [&](uint64_t file_bytes) {
       return scratch.extend_file(file, file_bytes);
