@@ -76,3 +76,8 @@ What follows from it:
    only long tail.
 3. **They wait** for about 9 s on the coordinator, and for 5 s on the reruns after a fault.
 4. The slowest gzip stream is as long as the map phase, and will decide it once the rest is faster.
+
+## After the first speed work
+
+The same question for a cluster: the inflater, the codecs, the read-back and the recovery have changed,
+and one machine cannot show which of transfer, tail and waiting now decides on 128 hosts.
