@@ -39,6 +39,8 @@ Listing the uploads below a job's prefix does not work on MinIO, which matches e
 
 A repeated CompleteMultipartUpload can return `NoSuchUpload` after both success and an abort. A random token in the object's metadata tells them apart; its size would not, if an older object has the same key.
 
+After `ConditionalRequestConflict`, Amazon S3 requires a new upload. The client repeated the same completion for 30 s; it now aborts the upload and starts another, which checks the permit again.
+
 ## Mistakes
 
 - The first version crashed the coordinator: the client and the status server each defined `rangesort::HttpResponse`, and the linker kept one destructor.

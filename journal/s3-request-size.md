@@ -49,6 +49,10 @@ The three changes were measured in one run, but each affects a different phase.
 `verify` of 500 GB sent 11,000 HEAD requests from the client. Listing the two directories instead
 took it from 144 s to 81 s.
 
+## Stores that need equal parts
+
+Cloudflare R2 refuses to complete an upload whose parts differ in size, so a job with multipart ranges failed after its maps. The remainder of a window must wait in the buffer, so an equal part cannot exceed the buffer, which the first table shows to be slow elsewhere. Equal parts for all stores were therefore rejected, and so was a probe, which would upload over 10 MiB for each process. A client uses them if its endpoint is in R2's domain, or after a completion of several parts gave `InvalidPart`; that task is then repeated. Only a proxy with R2's rule was tested.
+
 ## Wrong guesses
 
 - The kernel had been under TCP memory pressure for 22 s, so we capped socket buffers at 512 KiB.

@@ -54,6 +54,9 @@ StatusCode classify_reply(const S3Request& request, const S3Response& response) 
   if (error_code == "BadDigest" || error_code == "XAmzContentChecksumMismatch") {
     return request.has_wrong_checksum ? StatusCode::kDataLoss : StatusCode::kUnavailable;
   }
+  if (error_code == "ConditionalRequestConflict" && request.http.method == "POST") {
+    return StatusCode::kAborted;
+  }
   static constexpr std::pair<std::string_view, StatusCode> kCodes[] = {
       {"IncompleteBody", StatusCode::kUnavailable},
       {"RequestTimeout", StatusCode::kUnavailable},
@@ -177,7 +180,10 @@ S3Client::S3Client(S3Settings settings, std::unique_ptr<CredentialCache> credent
                    net::CertificateStore certificates)
     : settings_(std::move(settings)),
       credentials_(std::move(credentials)),
-      http_client_(std::move(certificates)) {}
+      http_client_(std::move(certificates)),
+      needs_equal_parts_(
+          settings_.custom_endpoint &&
+          settings_.custom_endpoint->address.host.ends_with(".r2.cloudflarestorage.com")) {}
 
 Result<S3Response> S3Client::send_request(S3Request request) {
   std::chrono::steady_clock::time_point first_failure_time;

@@ -73,8 +73,14 @@ class S3Client {
            net::CertificateStore certificates);
 
   // Returns a successful reply. Among the errors are kFailedPrecondition (412, 416), kNotFound
-  // (key or upload), and kUnavailable once transient errors outlast the retry period.
+  // (key or upload), kAborted (a completion that needs a new upload), and kUnavailable once
+  // transient errors outlast the retry period.
   Result<S3Response> send_request(S3Request request);
+
+  // Cloudflare R2 completes an upload only if all parts but the last have one size. Such parts are
+  // no larger than a buffer, which makes other stores slower: journal/s3-request-size.md.
+  bool needs_equal_parts() const { return needs_equal_parts_; }
+  void require_equal_parts() { needs_equal_parts_ = true; }
 
  private:
   Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
@@ -92,6 +98,7 @@ class S3Client {
   RequestPacer pacer_;
   UploadTimeout upload_timeout_;
   std::atomic<bool> has_received_reply_ = false;
+  std::atomic<bool> needs_equal_parts_;
 };
 
 }  // namespace rangesort::storage

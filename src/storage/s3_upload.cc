@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/fault_injection.h"
+#include "base/logging.h"
 #include "base/random_id.h"
 #include "base/s3_limits.h"
 #include "storage/s3_put.h"
@@ -16,6 +17,7 @@ namespace {
 
 // Identifies the upload that created an object.
 constexpr const char* kUploadTokenHeader = "x-amz-meta-rangesort-upload";
+constexpr int kMaxConditionalUploadCount = 3;
 
 S3Request make_abort_request(const std::string& url, const std::string& upload_id) {
   return {.http = {.method = "DELETE"}, .url = url, .query = {{"uploadId", upload_id}}};
@@ -41,7 +43,8 @@ Result<std::vector<std::string>> list_upload_ids(S3Client& client, const std::st
 
 // Sends a file in as few requests as possible, because a store's cost per request is that of
 // several megabytes (journal/s3-request-size.md). Segments collect in the buffer until one does not
-// fit; the buffered bytes and that segment are then one part, or the whole object.
+// fit; the buffered bytes and that segment are then one part, or the whole object. If the store
+// needs equal parts, each has the capacity of the buffer instead.
 class Upload final : public BufferedPendingFile {
  public:
   Upload(S3Client& client, std::string url, std::optional<uint64_t> size_bytes,
@@ -50,6 +53,8 @@ class Upload final : public BufferedPendingFile {
         url_(std::move(url)),
         size_bytes_(size_bytes),
         buffer_(buffer),
+        capacity_bytes_(get_upload_capacity(buffer.size())),
+        has_equal_parts_(client.needs_equal_parts() && capacity_bytes_ >= kMinPartBytes),
         marker_url_(std::move(marker_url)) {}
 
   // The marker stays if the abort fails, so that delete_staging repeats it.
@@ -69,31 +74,51 @@ class Upload final : public BufferedPendingFile {
     if (size_bytes_ && written_bytes_ > *size_bytes_)
       return check_written_size(url_, written_bytes_, size_bytes_);
     if (segment.is_last && !size_bytes_) size_bytes_ = written_bytes_;
-    return can_buffer(segment.size_bytes) ? BufferedPendingFile::append_segment(segment)
-                                          : send_part(segment);
+    stop_token_ = segment.stop_token;
+    return can_buffer(segment.size_bytes) || (has_equal_parts_ && !fits_one_request())
+               ? BufferedPendingFile::append_segment(segment)
+               : send_part(segment);
   }
 
   bool can_buffer(uint64_t size_bytes) const override {
-    return buffered_bytes_ + size_bytes <= get_upload_capacity(buffer_.size());
+    return buffered_bytes_ + size_bytes <= capacity_bytes_;
   }
 
   Status finish() override {
     RS_RETURN_IF_ERROR(check_written_size(url_, written_bytes_, size_bytes_));
     size_bytes_ = written_bytes_;
     if (buffered_bytes_ > 0 || written_bytes_ == 0) RS_RETURN_IF_ERROR(send_part({}));
-    return upload_id_.empty() ? Status() : complete_upload({.url = url_});
+    if (upload_id_.empty()) return {};
+    Status status = complete_upload({.url = url_});
+    if (!absl::IsDataLoss(status) || has_equal_parts_ || parts_.size() < 2) return status;
+    client_.require_equal_parts();
+    return attach_path({StatusCode::kUnavailable,
+                        get_message(status) + "; later uploads have parts of equal size"},
+                       url_);
   }
 
   // Sends `content` as the only part.
   Status send_if_absent(S3Request completion, std::string_view content,
                         const std::function<Status()>& check_permission) {
-    RS_RETURN_IF_ERROR(create_upload());
-    if (check_permission) RS_RETURN_IF_ERROR(check_permission());
-    const FileSegment empty_segment;
-    StreamedBody body(std::as_bytes(std::span(content)), empty_segment, {});
-    RS_RETURN_IF_ERROR(send_body(body));
     completion.http.headers.emplace("if-none-match", "*");
-    return complete_upload(std::move(completion));
+    for (int upload_count = 1;; ++upload_count) {
+      RS_RETURN_IF_ERROR(create_upload());
+      if (check_permission) RS_RETURN_IF_ERROR(check_permission());
+      const FileSegment empty_segment;
+      StreamedBody body(std::as_bytes(std::span(content)), empty_segment, {});
+      RS_RETURN_IF_ERROR(send_body(body));
+      Status status = complete_upload(completion);
+      // Amazon S3 never completes an upload that has had a conflict.
+      if (!absl::IsAborted(status)) return status;
+      if (upload_count == kMaxConditionalUploadCount) {
+        return change_error_code(status, StatusCode::kUnavailable);
+      }
+      log_warning("retrying S3 request with a new upload: {}", get_message(status));
+      RS_RETURN_IF_ERROR(
+          ignore_not_found(client_.send_request(make_abort_request(url_, upload_id_)).status()));
+      upload_id_.clear();
+      parts_.clear();
+    }
   }
 
   Status send_with_wrong_checksum(std::string_view content, bool is_part) {
@@ -118,14 +143,32 @@ class Upload final : public BufferedPendingFile {
 
   Status append_buffer(size_t size_bytes) override {
     buffered_bytes_ += size_bytes;
+    while (buffered_bytes_ > capacity_bytes_) RS_RETURN_IF_ERROR(send_equal_part());
+    return {};
+  }
+
+  bool fits_one_request() const { return upload_id_.empty() && written_bytes_ == size_bytes_; }
+
+  // Sends capacity_bytes_, and keeps the rest of the buffered bytes.
+  Status send_equal_part() {
+    if (upload_id_.empty()) RS_RETURN_IF_ERROR(create_upload());
+    RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
+    const FileSegment empty_segment{.stop_token = stop_token_};
+    StreamedBody body(buffer_.first(capacity_bytes_), empty_segment, {});
+    RS_RETURN_IF_ERROR(send_body(body));
+    std::shift_left(buffer_.data(), buffer_.data() + buffered_bytes_,
+                    static_cast<ptrdiff_t>(capacity_bytes_));
+    buffered_bytes_ -= capacity_bytes_;
     return {};
   }
 
   Status send_part(const FileSegment& segment) {
-    if (upload_id_.empty() && written_bytes_ != size_bytes_) RS_RETURN_IF_ERROR(create_upload());
+    if (upload_id_.empty() && !fits_one_request()) RS_RETURN_IF_ERROR(create_upload());
     RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
     StreamedBody body(buffer_.first(buffered_bytes_), segment, buffer_.subspan(buffered_bytes_));
-    return send_body(body);
+    RS_RETURN_IF_ERROR(send_body(body));
+    buffered_bytes_ = 0;
+    return {};
   }
 
   Status send_body(StreamedBody& body) {
@@ -136,7 +179,6 @@ class Upload final : public BufferedPendingFile {
     RS_ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
     etag_ = response.http.get_header("etag");
     parts_.push_back({etag_, body.get_checksum()});
-    buffered_bytes_ = 0;
     return {};
   }
 
@@ -144,6 +186,7 @@ class Upload final : public BufferedPendingFile {
     if (!marker_url_.empty()) {
       RS_RETURN_IF_ERROR(client_.send_request(make_put_request(marker_url_, "")).status());
     }
+    deletes_marker_ = false;
     const S3Request request{
         .http = {.method = "POST",
                  .headers = {{"x-amz-checksum-algorithm", "CRC32"}, {kUploadTokenHeader, token_}}},
@@ -152,7 +195,8 @@ class Upload final : public BufferedPendingFile {
         .result_element = "InitiateMultipartUploadResult"};
     RS_ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
     // An attempt whose reply was lost may have created another upload, which needs the marker.
-    deletes_marker_ = !marker_url_.empty() && !response.was_retried;
+    may_have_lost_upload_ |= response.was_retried;
+    deletes_marker_ = !marker_url_.empty() && !may_have_lost_upload_;
     upload_id_ = response.get_field("UploadId");
     if (!upload_id_.empty()) return {};
     return make_storage_error(StatusCode::kUnavailable, url_, "the reply has no UploadId");
@@ -202,6 +246,8 @@ class Upload final : public BufferedPendingFile {
   std::string url_;
   std::optional<uint64_t> size_bytes_;
   std::span<std::byte> buffer_;
+  uint64_t capacity_bytes_;
+  bool has_equal_parts_;
   std::string marker_url_;  // Empty if the upload needs no marker.
   uint64_t written_bytes_ = 0;
   size_t buffered_bytes_ = 0;
@@ -209,7 +255,9 @@ class Upload final : public BufferedPendingFile {
   std::string etag_;  // Of the object, once it is finished.
   std::string token_ = generate_random_id();
   std::string upload_id_;  // Empty unless there is an upload to abort.
+  bool may_have_lost_upload_ = false;
   bool deletes_marker_ = false;
+  std::stop_token stop_token_;  // Of the last segment.
 };
 
 }  // namespace
