@@ -33,6 +33,12 @@ Status make_arena_error(const Status& window_error, uint64_t task_bytes, uint64_
   return attach_failure(attach_path(error, get_attached_path(window_error)), failure);
 }
 
+bool is_record_above_memory(const Status& status) {
+  if (status.ok()) return false;
+  const proto::TaskFailure failure = make_task_failure(status);
+  return failure.has_text_part() && failure.required_arena_bytes() > 0;
+}
+
 }  // namespace
 
 Status execute_with_input_memory(const storage::ExtentList& extents, TaskArena& arena,
@@ -58,6 +64,16 @@ Status execute_with_input_memory(const storage::ExtentList& extents, TaskArena& 
     Status status =
         read_input({memory.first(record_bytes),
                     {memory.subspan(record_bytes, buffer_bytes), memory.last(decoder_bytes)}});
+    const uint64_t max_bytes = get_max_task_bytes(arena.get_size());
+    if (is_record_above_memory(status)) {
+      const uint64_t usable_bytes =
+          std::min(share_bytes, max_bytes - std::min(max_bytes, buffer_bytes + decoder_bytes));
+      if (usable_bytes <= record_bytes) return status;
+      record_bytes = usable_bytes;
+      lease.reset();
+      if (before_growth) RS_RETURN_IF_ERROR(before_growth());
+      continue;
+    }
     const std::optional<uint64_t> required_bytes = input::get_required_decoder_bytes(status);
     if (required_bytes.value_or(0) <= decoder_bytes) return status;
     lease.reset();
@@ -67,7 +83,6 @@ Status execute_with_input_memory(const storage::ExtentList& extents, TaskArena& 
       continue;
     }
 
-    const uint64_t max_bytes = get_max_task_bytes(arena.get_size());
     const uint64_t min_bytes = *required_bytes + kMinRecordAndBufferBytes;
     if (min_bytes > max_bytes) return make_arena_error(status, min_bytes, arena.get_size());
     // Geometric growth bounds the number of retries if each file needs a little more.

@@ -19,6 +19,7 @@ struct InputMemory {
 
 // Calls `read_input` with the task's share of `arena`. After a window error, releases all of it
 // and starts again with a larger decoder, calling any `before_growth` if that exceeds the share.
+// After a text record that is too large, it starts again with the decompression beside the share.
 // The failure is ARENA_TOO_SMALL if the window needs more than a task may ever take.
 Status execute_with_input_memory(const storage::ExtentList& extents, TaskArena& arena,
                                  const TaskContext& context,
