@@ -34,6 +34,10 @@ The script and its verification are gone: a sync lists every night, and reading 
 
 Each sync checks the manifest and the file sizes of every live output of its partitions, with one listing for each, and reads `--verify-bytes` (256 MiB) of their records from a random position. Damage is exit status 1 and a `damaged` entry with its position, which later syncs read again. Without the entry, the next night would exit with 0 again. A stored rotation was rejected: an idle sync would have to append to the log.
 
-A flipped bit elsewhere changes no size, time or ETag, so only a read of everything finds it at once: 15 TB each night for a month of the main job. No read returns it, since each block has a checksum. The manual therefore says what exit status 0 covers, and that `rangesort verify` reads everything. No other model has reviewed this verdict. See `test_damaged_output_is_reported_and_can_be_sorted_again` and `test_damage_in_a_verified_share_is_reported_until_it_is_repaired`.
+A flipped bit elsewhere changes no size, time or ETag, so only a read of everything finds it at once: 15 TB each night for a month of the main job. No read returns it, since each block has a checksum. The manual therefore says what exit status 0 covers, and that `rangesort verify` reads everything. See `test_damaged_output_is_reported_and_can_be_sorted_again` and `test_damage_in_a_verified_share_is_reported_until_it_is_repaired`.
 
 With clang `-O2` on tmpfs, on 8 cores of a busy machine, an idle sync of three outputs of 400 MB took 0.02 to 0.03 s with `--verify-bytes 0`, and 0.23 to 0.31 s and 30 MiB with the default, raw or zstd, in three alternating runs each. `bench/dataset_sync.py` with 31 partitions of 10,000 files gave a median of 1.94 s, at worst 2.17 s. S3 was not timed.
+
+## Independent review
+
+By a model that did not write the above. It considered comparing each file's version with that of the commit. That finds an overwrite but no decay, and would report every restored or copied dataset. A store's own checksum is computed at the upload, so it proves nothing later. Verdict: the requirement stands.

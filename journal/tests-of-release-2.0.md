@@ -20,3 +20,5 @@ Its removals of the dataset log's structural rules showed five that no unit test
 | The simulator's waste checker accepts one attempt for each segment with a lost run | Accepted. Each lost run justifies one segment at most. A takeover during a recovery justifies one more read of the split, which is a real cost and has its own test. |
 | The log's bound in `test_coordinator_growth.py` gains the extra entries of sketches | Accepted. It grows by 50 KB, which is the designed size at that record count. The bounds for each task are unchanged. |
 | `test_glob_lists_only_the_keys_that_can_match` now covers only subdirectories | Accepted as a dropped behaviour: a glob's own directory is listed for checksum files. A new test bounds the pages of that listing. |
+| Tests of repairs deliver the cut file's own records, tests of a lost log also delete its receipts, and idle syncs may read outputs | As strict. Each keeps its oracle, and the former inputs have new tests with the stricter result. `test_nightly_damaged_outputs.py` now requires exit status 1 instead of 0. |
+| The simulator counts a read-back beside a reduce against `max_seconds` ([read-back](read-back.md)) | As strict: no limit changed, and each instant still counts against exactly one. |

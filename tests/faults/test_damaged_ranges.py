@@ -47,7 +47,9 @@ def check_one_range_is_rewritten(gated, damaged_key):
 def make_corrupting_action(offset):
     def corrupt_reply(request):
         reply = request.fetch_reply()
-        request.send_reply(Reply(reply.status, flip_bit(reply.body, offset), reply.headers))
+        # The coordinator's own request for the file returns at most one byte.
+        body = flip_bit(reply.body, offset) if len(reply.body) > 1 else reply.body
+        request.send_reply(Reply(reply.status, body, reply.headers))
 
     return corrupt_reply
 

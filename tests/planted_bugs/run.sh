@@ -78,6 +78,8 @@ check_planted_bug cancel_without_stop '^> .*not is_published' "${pytest[@]}" \
   tests/faults/test_manifest_upload.py -k test_cancellation_after_a_restore
 check_planted_bug publish_before_fsync '^E .*before fsync of its content' "${pytest[@]}" \
   tests/faults/test_durability_order.py
+check_planted_bug ignore_stored_checksum '^> .*damaged_key not in' "${pytest[@]}" \
+  tests/faults/test_damaged_ranges.py -k test_file_with_other_content_is_rewritten
 # Usage: check_content_rule PATCH_NAME TEST_FILE TEST_NAME
 check_content_rule() {
   check_planted_bug "$1" "^FAILED .*$3" "${pytest[@]}" "tests/datasets/test_dataset_$2.py" -k "$3"
