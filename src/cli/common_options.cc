@@ -120,16 +120,31 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                 job.record_terminator, output::parse_terminator_name);
   set.add_string({"--output", "URL", "Directory to create; nothing is overwritten"},
                  job.output_url);
+  set.add_value({"--input-format", "FORMAT",
+                 "fixed, lines, csv, tsv or jsonl (default: fixed with\n"
+                 "--record-size or a key with offsets, else by extension)"},
+                job.input_format, client::parse_format_name);
   set.add_string({"--key", "FIELD,...",
-                  "FIELD is [NAME=]OFFSET:LENGTH[:TYPE][:desc]\n"
+                  "Text: FIELD is NAME[:TYPE][:desc][:nulls-first], with a\n"
+                  "column's name or position, or a JSON path. TYPE is text\n"
+                  "(default), int, decimal, float, timestamp or date\n"
+                  "Fixed: FIELD is [NAME=]OFFSET:LENGTH[:TYPE][:desc]\n"
                   "TYPE is bytes (default), uint-be, uint-le, int-be or int-le"},
                  job.key);
+  set.add_literal_string(
+      {"--delimiter", "BYTE", "Between fields (default: comma, tab, or in lines a space)"},
+      job.delimiter);
+  set.add_flag("--no-header", "The first record of CSV or TSV is data", job.no_header);
+  set.add_literal_string({"--null", "TEXT", "A field with this value is null, like an empty one"},
+                         job.null_text);
+  set.add_integer({"--max-bad-records", "N", "Malformed records to put into _rejected.jsonl"},
+                  job.max_bad_record_count, 0, INT64_MAX);
   set.add_string({"--columns", "COLUMN,...",
                   "Fields outside the key, for `read`: as in --key, and\n"
                   "TYPE may be text. No effect on order"},
                  job.columns);
-  set.add_integer({"--record-size", "N", "Bytes in a record (default 100)"}, job.record_size, 1,
-                  sort::kMaxRecordSize);
+  set.add_integer({"--record-size", "N", "Bytes in a record of fixed width (default 100)"},
+                  job.record_size, 1, sort::kMaxRecordSize);
   set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
   set.add_value({"--compression", "NAME", "Of the output files: none (default), zstd or columns"},
                 job.compression, proto::parse_output_compression);

@@ -1,5 +1,9 @@
 #include "client/job_options.h"
 
+#include <absl/strings/ascii.h>
+
+#include <regex>
+
 #include "base/text_file.h"
 #include "client/input_paths.h"
 #include "input/directory_reader.h"
@@ -7,9 +11,69 @@
 #include "output/input_list.h"
 #include "sort/record_layout.h"
 #include "storage/url.h"
+#include "text/text_schema.h"
 
 namespace rangesort::client {
 namespace {
+
+constexpr std::string_view kFixedFormatName = "fixed";
+constexpr uint32_t kDefaultRecordSize = 100;
+
+bool has_fixed_width(const JobOptions& options) {
+  if (!options.input_format.empty()) return options.input_format == kFixedFormatName;
+  static const std::regex offsets("(^|[,=]) *-?[0-9]+:-?[0-9]");
+  return options.record_size || std::regex_search(options.key, offsets);
+}
+
+// `options` has the name of each, and whether it was given.
+Status refuse_options(std::initializer_list<std::pair<std::string_view, bool>> options,
+                      std::string_view format) {
+  for (const auto& [name, is_given] : options) {
+    if (!is_given) continue;
+    return make_error(StatusCode::kInvalidArgument, "{} does not apply to {}", name, format);
+  }
+  return {};
+}
+
+Status set_fixed_format(const JobOptions& options, proto::JobRequest& request) {
+  RS_RETURN_IF_ERROR(refuse_options({{"--delimiter", !options.delimiter.empty()},
+                                     {"--no-header", options.no_header},
+                                     {"--null", !options.null_text.empty()},
+                                     {"--max-bad-records", options.max_bad_record_count > 0}},
+                                    "records of fixed width"));
+  if (options.key.empty()) {
+    return absl::InvalidArgumentError(
+        "--key is required, such as --key parcel_id=0:20,time=20:8:int-be");
+  }
+  request.set_record_size(options.record_size.value_or(kDefaultRecordSize));
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(options.key, request.record_size()));
+  request.set_key(layout.format_specification());
+  RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
+                      output::normalize_columns(options.columns, layout));
+  return {};
+}
+
+// The coordinator lists the files, and so completes the format.
+Status set_text_format(const JobOptions& options, proto::JobRequest& request) {
+  RS_RETURN_IF_ERROR(
+      refuse_options({{"--record-size", options.record_size.has_value()},
+                      {"--columns", !options.columns.empty()},
+                      {"--record-terminator", options.record_terminator != proto::TERMINATOR_AUTO}},
+                     "text formats"));
+  const std::optional<text::FormatKind> kind = text::find_format_by_name(options.input_format);
+  text::TextOptions text_options = {.kind = kind.value_or(text::FormatKind::kLines),
+                                    .key = options.key,
+                                    .no_header = options.no_header,
+                                    .null_text = options.null_text};
+  if (!options.delimiter.empty()) text_options.delimiter = options.delimiter;
+  if (kind) RS_RETURN_IF_ERROR(text::TextFormat::parse(text_options).status());
+  *request.mutable_text_format() = text::convert_to_message(text::TextSchema{text_options});
+  if (!kind) request.mutable_text_format()->set_kind(proto::TextFormat::BY_EXTENSION);
+  request.set_key(options.key);
+  request.set_record_size(1);
+  return {};
+}
 
 Status add_input_url(std::string_view option_name, std::string_view text, InputPaths& paths,
                      proto::JobRequest& request) {
@@ -54,11 +118,19 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options, const 
   input_options.set_requires_checksums(options.requires_checksums);
   input_options.set_duplicate_files(options.duplicate_files);
   input_options.set_max_bad_file_count(options.max_bad_file_count);
+  input_options.set_max_bad_record_count(options.max_bad_record_count);
   input_options.set_record_terminator(options.record_terminator);
   return input_options;
 }
 
 }  // namespace
+
+Result<std::string> parse_format_name(const std::string& name) {
+  std::string lower_name = absl::AsciiStrToLower(name);
+  if (lower_name == kFixedFormatName || text::find_format_by_name(lower_name)) return lower_name;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not fixed, lines, csv, tsv or jsonl",
+                    name);
+}
 
 Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -68,16 +140,12 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     return make_error(kInvalid, "--input or --input-list is required");
   }
   if (options.output_url.empty()) return make_error(kInvalid, "--output is required");
-  if (options.key.empty()) {
-    return make_error(kInvalid, "--key is required, such as --key parcel_id=0:20,time=20:8:int-be");
-  }
   if (options.range_count != 0 && options.range_size_bytes != 0) {
     return make_error(kInvalid, "--ranges excludes --range-size");
   }
-  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(options.key, options.record_size));
-
   proto::JobRequest request;
+  RS_RETURN_IF_ERROR(has_fixed_width(options) ? set_fixed_format(options, request)
+                                              : set_text_format(options, request));
   RS_ASSIGN_OR_RETURN(InputPaths paths, InputPaths::create(options.exclude_patterns));
   for (const std::string& url : options.input_urls) {
     RS_RETURN_IF_ERROR(add_input_url("--input", url, paths, request));
@@ -92,10 +160,6 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
                       request.output_url());
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options, paths));
-  request.set_key(layout.format_specification());
-  RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
-                      output::normalize_columns(options.columns, layout));
-  request.set_record_size(options.record_size);
   request.set_stable(options.stable);
   request.set_compression(options.compression);
   request.set_range_count(options.range_count);

@@ -31,7 +31,12 @@ struct JobOptions {
   std::string output_url;
   std::string key;
   std::string columns;
-  uint32_t record_size = 100;
+  std::string input_format;  // Empty: as the key and the extensions indicate.
+  std::optional<uint32_t> record_size;
+  std::string delimiter;
+  bool no_header = false;
+  std::string null_text;
+  uint64_t max_bad_record_count = 0;
   bool stable = false;
   proto::Compression compression = proto::COMPRESSION_NONE;
   uint32_t range_count = 0;
@@ -43,6 +48,9 @@ struct JobOptions {
   bool prepare = false;
   int32_t priority = 0;
 };
+
+// Returns `name` if it is a value of --input-format.
+Result<std::string> parse_format_name(const std::string& name);
 
 // Validates `options`, reads the input list, and makes URLs absolute and the key canonical.
 // Errors are kInvalidArgument.

@@ -47,7 +47,7 @@ TEST_F(JobOptionsTest, NamesMissingAndInvalidOptions) {
   const std::pair<void (*)(JobOptions&), const char*> test_cases[] = {
       {[](JobOptions& job) { job.input_urls.clear(); }, "--input or --input-list is required"},
       {[](JobOptions& job) { job.output_url.clear(); }, "--output is required"},
-      {[](JobOptions& job) { job.key.clear(); }, "--key is required"},
+      {[](JobOptions& job) { job.key.clear(), job.input_format = "fixed"; }, "--key is required"},
       {[](JobOptions& job) { job.output_url = "gs://bucket/out"; }, "--output: "},
       {[](JobOptions& job) { job.range_size_bytes = job.range_count = 1; }, "--ranges excludes"},
       {[](JobOptions& job) { job.record_size = 19; }, "record_size=19"},
