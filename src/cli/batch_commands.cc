@@ -120,7 +120,10 @@ void print_verify_json(const tools::VerifyOptions& options, const tools::VerifyR
        {"record_count", report.record_count},
        {"size_bytes", report.size_bytes},
        {"checksum", fmt::format("{:016x}", report.checksum)},
-       {"valsort_checksum", sort::format_crc_sum(report.crc_sum)},
+       {"valsort_checksum", report.is_text
+                                ? nlohmann::ordered_json()
+                                : nlohmann::ordered_json(sort::format_crc_sum(report.crc_sum))},
+       {"rejected_record_count", report.rejected_count},
        {"input_file_count", get_input_value(report.input_file_count)},
        {"input_absent_file_count", get_input_value(report.absent_file_count)},
        {"input_record_count", get_input_value(report.input_record_count)},
@@ -144,7 +147,9 @@ void print_verify_table(const tools::VerifyOptions& options, const tools::Verify
                        ? ""
                        : fmt::format(", of which {} are absent", report.absent_file_count))},
        {"  checksum", fmt::format("{:016x}", report.checksum)},
-       {"  valsort checksum", sort::format_crc_sum(report.crc_sum)}});
+       {report.is_text ? "  rejected records" : "  valsort checksum",
+        report.is_text ? std::to_string(report.rejected_count)
+                       : sort::format_crc_sum(report.crc_sum)}});
 }
 
 Result<tools::VerifyReport> verify_outputs(const client::OutputUrls& urls,

@@ -43,6 +43,7 @@ struct ReadOptions {
   std::optional<int> status_descriptor;
   bool lists_outputs = false;
   bool lists_only_matches = false;
+  bool omits_header = false;
   bool is_strict = false;
   bool skips_warnings = false;
   bool pads_hex = false;

@@ -15,10 +15,11 @@
 #include "console/progress_display.h"
 #include "monitoring/status_json.h"
 #include "output/columns.h"
+#include "output/json_document.h"
 #include "output/output_reader.h"
+#include "output/range_decoder.h"
 #include "output/row_writer.h"
 #include "proto/output_file.h"
-#include "sort/key_text.h"
 #include "storage/url.h"
 
 namespace rangesort::cli {
@@ -75,7 +76,16 @@ Status print_pinned_urls(const client::OutputUrls& outputs, const output::Output
   return console::write_output(text);
 }
 
-Json describe_ranges(const output::OutputReader::Output& output, const sort::RecordLayout& layout) {
+Json describe_record_size(const output::Manifest& manifest) {
+  return manifest.text ? Json() : Json(manifest.record_size);
+}
+
+std::string_view get_format_name(const output::Manifest& manifest) {
+  return manifest.text ? text::get_format_name(manifest.text->options.kind) : "fixed";
+}
+
+Json describe_ranges(const output::OutputReader::Output& output,
+                     const output::OutputFormat& format) {
   const output::Manifest& manifest = output.manifest;
   Json ranges = Json::array();
   for (const output::ManifestRange& range : manifest.ranges) {
@@ -83,12 +93,13 @@ Json describe_ranges(const output::OutputReader::Output& output, const sort::Rec
                       {"record_count", range.record_count},
                       {"size_bytes", range.size_bytes},
                       {"checksum", fmt::format("{:016x}", range.checksum)},
-                      {"first_key", sort::format_key(layout, range.first_key)},
-                      {"last_key", sort::format_key(layout, range.last_key)},
+                      {"first_key", format.format_key(range.first_key)},
+                      {"last_key", format.format_key(range.last_key)},
                       {"continues_previous", range.continues_previous}});
   }
   return {{"job_id", manifest.job_id},
-          {"record_size", manifest.record_size},
+          {"format", get_format_name(manifest)},
+          {"record_size", describe_record_size(manifest)},
           {"key", manifest.key},
           {"columns", manifest.columns},
           {"compression", proto::get_output_compression_name(manifest.compression)},
@@ -103,14 +114,14 @@ Json describe_ranges(const output::OutputReader::Output& output, const sort::Rec
 // The form depends on the argument, and not on how many outputs it selects today.
 void print_ranges_json(const client::OutputUrls& urls, const output::OutputReader& reader) {
   if (urls.has_only_named_outputs()) {
-    return console::print_json(describe_ranges(reader.get_outputs().at(0), reader.get_layout()));
+    return console::print_json(describe_ranges(reader.get_outputs().at(0), reader.get_format()));
   }
   Json outputs = Json::array();
   Json ranges = Json::array();
   uint64_t record_count = 0;
   for (const output::OutputReader::Output& output : reader.get_outputs()) {
     const proto::Partition* partition = urls.get_outputs()[outputs.size()].member.partition;
-    const Json description = describe_ranges(output, reader.get_layout());
+    const Json description = describe_ranges(output, reader.get_format());
     for (Json range : description["ranges"]) {
       range["output"] = output.url;
       ranges.push_back(std::move(range));
@@ -125,7 +136,8 @@ void print_ranges_json(const client::OutputUrls& urls, const output::OutputReade
   const dataset::OutputSelection* dataset = urls.get_only_dataset();
   console::print_json(
       {{"version", dataset == nullptr ? Json() : Json(dataset->get_snapshot().version())},
-       {"record_size", reader.get_layout().get_record_size()},
+       {"format", get_format_name(reader.get_outputs()[0].manifest)},
+       {"record_size", describe_record_size(reader.get_outputs()[0].manifest)},
        {"key", reader.get_outputs()[0].manifest.key},
        {"record_count", record_count},
        {"outputs", outputs},
@@ -139,25 +151,47 @@ void print_ranges_table(const output::OutputReader& reader) {
     for (const output::ManifestRange& range : output.manifest.ranges) {
       rows.push_back({storage::join_url(output.url, range.path), std::to_string(range.record_count),
                       format_size(range.size_bytes),
-                      sort::format_key(reader.get_layout(), range.first_key),
-                      sort::format_key(reader.get_layout(), range.last_key),
+                      reader.get_format().format_key(range.first_key),
+                      reader.get_format().format_key(range.last_key),
                       range.continues_previous ? "yes" : "no"});
     }
   }
   console::print_table(rows);
 }
 
+// The header precedes the first records, so that a read that is refused prints nothing.
 Status write_raw_records(const output::OutputReader& reader,
-                         const output::RecordSelection& selection) {
-  if (::isatty(STDOUT_FILENO) == 1) {
+                         const output::RecordSelection& selection, bool omits_header) {
+  const output::OutputFormat& format = reader.get_format();
+  if (!format.is_text() && ::isatty(STDOUT_FILENO) == 1) {
     return make_error(StatusCode::kInvalidArgument,
                       "standard output is a terminal and raw records are binary: redirect it, or "
                       "add --format csv");
   }
-  return reader.read_records(selection, [](const output::RecordChunk& chunk) {
+  std::string_view header;
+  if (format.is_text() && !omits_header) header = format.get_syntax().layout.header;
+  const auto write_header = [&] {
+    return header.empty() ? Status() : console::write_output(std::exchange(header, {}));
+  };
+  RS_RETURN_IF_ERROR(reader.read_records(selection, [&](const output::RecordChunk& chunk) {
+    RS_RETURN_IF_ERROR(write_header());
     const std::span<const std::byte> records = chunk.records;
     return console::write_output({reinterpret_cast<const char*>(records.data()), records.size()});
-  });
+  }));
+  return write_header();
+}
+
+// Text records are printed unchanged, so --format can only name the format that they have.
+Status check_text_options(const text::TextFormat& format, const CommandOptions& options) {
+  const std::optional<output::RowFormat>& row_format = options.read.row_format;
+  const bool has_format = row_format == output::RowFormat::kCsv
+                              ? format.has_quoted_fields() && format.delimiter == ','
+                              : format.kind == text::FormatKind::kJsonLines;
+  if (options.job.columns.empty() && (!row_format || has_format)) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the records have input_format={} and are printed unchanged: omit {}",
+                    text::get_format_name(format.kind),
+                    options.job.columns.empty() ? "--format" : "--columns");
 }
 
 Result<std::vector<sort::KeyField>> choose_columns(const output::OutputReader& reader,
@@ -165,35 +199,53 @@ Result<std::vector<sort::KeyField>> choose_columns(const output::OutputReader& r
   if (specification.empty()) {
     RS_ASSIGN_OR_RETURN(specification, reader.get_columns());
   }
-  return output::parse_columns(specification, reader.get_layout());
+  return output::parse_columns(specification, reader.get_format().get_layout());
 }
 
 Status write_rows(const output::OutputReader& reader, const output::RecordSelection& selection,
-                  output::RowFormat format, const std::vector<sort::KeyField>& columns) {
-  const sort::RecordLayout& layout = reader.get_layout();
+                  output::RowFormat format, const std::vector<sort::KeyField>& columns,
+                  bool omits_header) {
+  const sort::RecordLayout& layout = reader.get_format().get_layout();
   const output::RowFormatter formatter(format, layout, columns);
-  output::RowWriter writer(formatter, layout.get_record_size(), console::write_output);
+  output::RowWriter writer(formatter, layout.get_record_size(), console::write_output,
+                           omits_header);
   RS_RETURN_IF_ERROR(reader.read_records(
       selection, [&](const output::RecordChunk& chunk) { return writer.add_records(chunk); }));
   return writer.finish();
 }
 
+// Calls `add_object` with the description of each record.
+Status describe_records(const output::OutputFormat& format, std::span<const std::byte> records,
+                        const std::function<void(const Json&)>& add_object) {
+  if (format.is_text()) {
+    return output::visit_rows(
+        format.get_syntax(), records, "", 0, [&](const sort::RowContent& row, uint64_t) {
+          add_object({{"key", format.format_key(row.key)},
+                      {"record", output::encode_bytes(std::string(row.record))}});
+          return Status();
+        });
+  }
+  const sort::RecordLayout& layout = format.get_layout();
+  for (; !records.empty(); records = records.subspan(layout.get_record_size())) {
+    add_object({{"key", format.format_key(layout.get_normalized_key(records.data()))},
+                {"hex", absl::BytesToHexString({reinterpret_cast<const char*>(records.data()),
+                                                layout.get_record_size()})}});
+  }
+  return {};
+}
+
 // Streams one object. An error, which may follow some records, is also its `error` member.
 Status write_json_records(const client::OutputUrls& urls, const output::OutputReader& reader,
                           const output::RecordSelection& selection) {
-  const sort::RecordLayout& layout = reader.get_layout();
   uint64_t record_count = 0;
   RS_RETURN_IF_ERROR(console::write_output(R"({"records":[)"));
   Status status = reader.read_records(selection, [&](const output::RecordChunk& chunk) {
-    std::span<const std::byte> records = chunk.records;
     std::string text;
-    for (; !records.empty(); records = records.subspan(layout.get_record_size())) {
-      if (record_count++ > 0) text += ',';
-      text += monitoring::serialize_json(
-          {{"key", sort::format_key(layout, layout.get_normalized_key(records.data()))},
-           {"hex", absl::BytesToHexString({reinterpret_cast<const char*>(records.data()),
-                                           layout.get_record_size()})}});
-    }
+    RS_RETURN_IF_ERROR(
+        describe_records(reader.get_format(), chunk.records, [&](const Json& object) {
+          if (record_count++ > 0) text += ',';
+          text += monitoring::serialize_json(object);
+        }));
     return console::write_output(text);
   });
   status = urls.explain_error(status);
@@ -230,22 +282,29 @@ Status read_outputs(const CommandOptions& options, bool& has_json_error) {
   }
   RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options));
   const StatusEvents events(read.status_descriptor);
-  const sort::RecordLayout& layout = reader.get_layout();
-  RS_RETURN_IF_ERROR(events.write_fields("key_fields", output::list_table_fields(layout, {})));
+  const output::OutputFormat& format = reader.get_format();
+  if (format.is_text()) {
+    RS_RETURN_IF_ERROR(check_text_options(format.get_syntax().format, options));
+    RS_RETURN_IF_ERROR(events.write_syntax(format.get_syntax()));
+  } else {
+    RS_RETURN_IF_ERROR(
+        events.write_fields("key_fields", output::list_table_fields(format.get_layout(), {})));
+  }
   if (read.lists_outputs) return print_pinned_urls(urls, &reader, options);
   std::vector<sort::KeyField> columns;
-  if (has_table) {
+  if (has_table && !format.is_text()) {
     RS_ASSIGN_OR_RETURN(columns, choose_columns(reader, options.job.columns));
-    RS_RETURN_IF_ERROR(
-        events.write_fields("table_fields", output::list_table_fields(layout, columns)));
+    RS_RETURN_IF_ERROR(events.write_fields(
+        "table_fields", output::list_table_fields(format.get_layout(), columns)));
   }
   RS_RETURN_IF_ERROR(inject_fault("read.before_records"));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   has_json_error = options.client.json;
   if (options.client.json) return write_json_records(urls, reader, selection);
-  return urls.explain_error(read.row_format
-                                ? write_rows(reader, selection, *read.row_format, columns)
-                                : write_raw_records(reader, selection));
+  return urls.explain_error(
+      read.row_format && !format.is_text()
+          ? write_rows(reader, selection, *read.row_format, columns, read.omits_header)
+          : write_raw_records(reader, selection, read.omits_header));
 }
 
 }  // namespace

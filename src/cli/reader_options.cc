@@ -117,8 +117,9 @@ void declare_read(OptionSet& set, CommandOptions& options) {
                  "For two outputs with the same records (default refuse)"},
                 options.job.duplicate_files, parse_read_duplicate_policy);
   declare_json(set, options);
-  set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw)"},
+  set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw: records unchanged)"},
                 options.read.row_format, parse_row_format);
+  set.add_flag("--no-header", "Omit the header of CSV or TSV", options.read.omits_header);
   set.add_string({"--columns", "COLUMN,...", "Columns of csv or jsonl (default: those of the job)"},
                  options.job.columns);
   CLI::Option* const strict = set.add_flag(

@@ -30,6 +30,32 @@ Status StatusEvents::write_fields(const std::string& name,
   return write_event({{name, values}});
 }
 
+Status StatusEvents::write_syntax(const text::RecordSyntax& syntax) const {
+  const auto& [format, layout] = syntax;
+  Json column_names = Json::array();
+  for (const std::string& name : layout.column_names) {
+    column_names.push_back(output::encode_bytes(name));
+  }
+  Json key_fields = Json::array();
+  for (const text::KeyField& field : format.key) {
+    const size_t index = key_fields.size();
+    key_fields.push_back(
+        {{"name", output::encode_bytes(text::format_field_name(field, format.get_key_naming()))},
+         {"type", text::get_type_name(field.order.type)},
+         {"column_index",
+          index < layout.key_columns.size() ? Json(layout.key_columns[index]) : Json()}});
+  }
+  return write_event({{"text_format",
+                       {{"name", text::get_format_name(format.kind)},
+                        {"delimiter", output::encode_bytes(std::string(1, format.delimiter))},
+                        {"null", output::encode_bytes(format.null_text)},
+                        {"has_line_key", format.has_line_key()},
+                        {"header", output::encode_bytes(layout.header)},
+                        {"column_count", layout.column_count},
+                        {"column_names", std::move(column_names)},
+                        {"key_fields", std::move(key_fields)}}}});
+}
+
 Status StatusEvents::write_outputs(const client::OutputUrls& urls,
                                    const output::OutputReader* reader) const {
   if (!descriptor_) return {};

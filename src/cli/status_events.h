@@ -21,6 +21,7 @@ class StatusEvents {
   explicit StatusEvents(std::optional<int> descriptor) : descriptor_(descriptor) {}
 
   Status write_warnings(std::span<const std::string> warnings) const;
+  Status write_syntax(const text::RecordSyntax& syntax) const;
   Status write_fields(const std::string& name, std::span<const sort::KeyField> fields) const;
   // Without `reader`, the outputs have no manifests.
   Status write_outputs(const client::OutputUrls& urls, const output::OutputReader* reader) const;

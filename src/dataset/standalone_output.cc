@@ -172,6 +172,10 @@ std::set<std::string> list_active_patterns(std::span<const StandaloneOutput* con
 
 Result<StandaloneOutput> read_standalone_output(const std::string& url, output::Manifest manifest,
                                                 const StandaloneOutput* first) {
+  if (manifest.text) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} has a text format, which a dataset cannot adopt", url);
+  }
   StandaloneOutput output{.url = url, .manifest = std::move(manifest)};
   // A pattern does not apply to the directories above the input.
   const proto::JobRequest request =

@@ -12,16 +12,22 @@ OutputFiles::OutputFiles(std::string output_url, const Manifest& manifest)
     : output_url_(std::move(output_url)),
       manifest_(manifest),
       range_starts_{0},
+      unit_starts_{0},
       checksum_locations_(locate_block_checksums(manifest)),
       checksum_readers_(manifest.checksum_files.size()),
       readers_(manifest.ranges.size()) {
   for (const ManifestRange& range : manifest.ranges) {
     range_starts_.push_back(range_starts_.back() + range.record_count);
+    unit_starts_.push_back(unit_starts_.back() + manifest.count_units(range));
   }
 }
 
 size_t OutputFiles::find_range_index(uint64_t position) const {
   return std::ranges::upper_bound(range_starts_, position) - range_starts_.begin() - 1;
+}
+
+size_t OutputFiles::find_unit_range_index(uint64_t unit_position) const {
+  return std::ranges::upper_bound(unit_starts_, unit_position) - unit_starts_.begin() - 1;
 }
 
 Status OutputFiles::open_ranges(RecordInterval positions) {
@@ -47,15 +53,17 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
     if (readers_[index]) return absl::OkStatus();
     const ManifestRange& range = manifest_.ranges[index];
     RS_ASSIGN_OR_RETURN(proto::InputFile file, pin_range_file(output_url_, range));
-    ChecksumFileReader* checksums = nullptr;
-    uint64_t first_checksum_index = 0;
+    RangeBlocks blocks = {.unit_size = manifest_.record_size,
+                          .block_unit_count = get_block_record_count(manifest_.record_size),
+                          .block_digest = range.block_digest,
+                          .has_block_index = manifest_.text.has_value()};
     if (manifest_.has_block_checksums()) {
-      checksums = checksum_readers_[checksum_locations_[index].file_index].get();
-      first_checksum_index = checksum_locations_[index].offset_bytes / kBlockChecksumBytes;
+      blocks.block_unit_count = manifest_.block_record_count;
+      blocks.checksums = checksum_readers_[checksum_locations_[index].file_index].get();
+      blocks.checksum_offset_bytes = checksum_locations_[index].offset_bytes;
     }
     describe_range_content(manifest_, range, file);
-    readers_[index] = std::make_unique<RangeReader>(manifest_, range, std::move(file), checksums,
-                                                    first_checksum_index);
+    readers_[index] = std::make_unique<RangeReader>(std::move(file), blocks);
     return absl::OkStatus();
   });
 }

@@ -1,5 +1,5 @@
 // The range files of one output, opened on demand. A position is a record's index in the
-// concatenated ranges.
+// concatenated ranges, and a unit position likewise a unit's. For text, that includes the headers.
 #pragma once
 
 #include <cstddef>
@@ -28,6 +28,13 @@ class OutputFiles {
   // Requires: `position` is below the record count.
   size_t find_range_index(uint64_t position) const;
 
+  // As the two above, for unit positions.
+  uint64_t get_unit_start(size_t range_index) const { return unit_starts_[range_index]; }
+  size_t find_unit_range_index(uint64_t unit_position) const;
+
+  // Returns the number of units before the first record of each range.
+  uint64_t get_header_bytes() const { return manifest_.text ? manifest_.text->header.size() : 0; }
+
   // Opens, concurrently, the ranges that hold `positions`. Returns kDataLoss if a range file or
   // its checksum file is absent or has the wrong size.
   Status open_ranges(RecordInterval positions);
@@ -39,6 +46,7 @@ class OutputFiles {
   std::string output_url_;
   const Manifest& manifest_;
   std::vector<uint64_t> range_starts_;
+  std::vector<uint64_t> unit_starts_;
   std::vector<ChecksumLocation> checksum_locations_;                   // By range.
   std::vector<std::unique_ptr<ChecksumFileReader>> checksum_readers_;  // Null until opened.
   std::vector<std::unique_ptr<RangeReader>> readers_;                  // Null until opened.

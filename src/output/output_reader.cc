@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
-#include <tuple>
 
 #include "base/sizes.h"
 #include "base/units.h"
 #include "output/manifest.h"
+#include "text/record_defect.h"
 
 namespace rangesort::output {
 namespace {
@@ -23,13 +23,32 @@ constexpr uint64_t kMinOutputMemoryBytes = 5 * kMiB / 4;
 constexpr uint64_t kMemoryBytesPerReadAheadByte = 4;
 constexpr uint64_t kBaseMemoryBytes = 16 * kMiB;
 
-// Field names have no effect on order, so they may differ.
-bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& right) {
-  const auto get_order = [](const sort::KeyField& field) {
-    return std::tuple(field.offset, field.length, field.type, field.descending);
-  };
-  return left.get_record_size() == right.get_record_size() &&
-         std::ranges::equal(left.get_fields(), right.get_fields(), {}, get_order, get_order);
+std::string describe_format(const Manifest& manifest) {
+  if (!manifest.text) {
+    return fmt::format("key={} and record_size={}", manifest.key, manifest.record_size);
+  }
+  const auto& [options, header, column_count] = *manifest.text;
+  return fmt::format("key={} and input_format={} (delimiter={} null={} column_count={} header={})",
+                     manifest.key, text::get_format_name(options.kind),
+                     text::quote_value(options.delimiter.value_or("")),
+                     text::quote_value(options.null_text), column_count, text::quote_value(header));
+}
+
+// Returns the format of the first output that has columns, or of the first of all.
+Result<OutputFormat> find_common_format(std::span<const OutputReader::Output> outputs) {
+  const auto with_columns = std::ranges::find_if(outputs, [](const OutputReader::Output& output) {
+    return !output.manifest.text || output.manifest.text->column_count > 0;
+  });
+  const OutputReader::Output& first = with_columns == outputs.end() ? outputs[0] : *with_columns;
+  RS_ASSIGN_OR_RETURN(OutputFormat common_format, OutputFormat::parse(first.manifest));
+  for (const auto& [url, manifest, is_late] : outputs) {
+    RS_ASSIGN_OR_RETURN(const OutputFormat format, OutputFormat::parse(manifest));
+    if (common_format.can_merge_with(format)) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} has {}, but output={} has {}: they cannot be merged", url,
+                      describe_format(manifest), first.url, describe_format(first.manifest));
+  }
+  return common_format;
 }
 
 // Empty outputs give no boundaries for shards. If all first outputs are empty, the oldest late one
@@ -62,20 +81,8 @@ Result<OutputReader> OutputReader::create(std::vector<Output> outputs, uint64_t 
                       outputs.size(), divide_rounding_up(required_bytes, kMiB),
                       format_binary_size(memory_bytes));
   }
-  std::vector<sort::RecordLayout> layouts;
-  for (const auto& [url, manifest, is_late] : outputs) {
-    RS_ASSIGN_OR_RETURN(sort::RecordLayout layout,
-                        sort::RecordLayout::parse(manifest.key, manifest.record_size));
-    if (!layouts.empty() && !has_same_order(layouts.front(), layout)) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "output={} has key={} and record_size={}, but output={} has key={} and "
-                        "record_size={}: they cannot be merged",
-                        url, manifest.key, manifest.record_size, outputs[0].url,
-                        outputs[0].manifest.key, outputs[0].manifest.record_size);
-    }
-    layouts.push_back(std::move(layout));
-  }
-  return OutputReader(std::move(outputs), std::move(layouts.at(0)),
+  RS_ASSIGN_OR_RETURN(OutputFormat format, find_common_format(outputs));
+  return OutputReader(std::move(outputs), std::move(format),
                       std::min(kMaxTotalReadAheadBytes,
                                (memory_bytes - required_bytes) / kMemoryBytesPerReadAheadByte));
 }
@@ -113,27 +120,38 @@ Status OutputReader::read_records(const RecordSelection& selection,
   std::vector<RecordLocator> locators;
   locators.reserve(outputs_.size());
   for (const auto& [url, manifest, is_late] : outputs_) {
-    locators.emplace_back(files.emplace_back(url, manifest), layout_, outputs_.size());
+    locators.emplace_back(files.emplace_back(url, manifest), format_, outputs_.size());
   }
   RS_ASSIGN_OR_RETURN(const std::vector<SelectedInterval> intervals,
-                      locate_selection(selection, layout_, locators, mark_late_outputs(outputs_)));
-  locators.clear();
-  RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) {
-    return files[intervals[index].output_index].open_ranges(intervals[index].positions);
+                      locate_selection(selection, format_, locators, mark_late_outputs(outputs_)));
+  std::vector<RecordInterval> units(intervals.size());
+  RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) -> Status {
+    const auto& [output_index, positions] = intervals[index];
+    RS_ASSIGN_OR_RETURN(units[index], locators[output_index].locate_units(positions));
+    return files[output_index].open_ranges(positions);
   }));
-  const uint64_t record_count = count_records(intervals);
+  locators.clear();
+  uint64_t unit_count = 0;
+  for (const RecordInterval& interval : units) unit_count += interval.get_count();
+  const bool merges_rows = format_.is_text() && intervals.size() > 1;
+  // The rows of a chunk take more memory than its records.
+  const uint64_t read_ahead_bytes = max_read_ahead_bytes_ / (merges_rows ? 2 : 1);
   const uint64_t min_share_bytes =
-      std::clamp(max_read_ahead_bytes_ / outputs_.size(), kKiB, kMinStreamReadAheadBytes);
-  const uint64_t shared_bytes = std::min(kReadAheadBytes, max_read_ahead_bytes_);
+      std::clamp(read_ahead_bytes / outputs_.size(), kKiB, kMinStreamReadAheadBytes);
+  const uint64_t shared_bytes = std::min(kReadAheadBytes, read_ahead_bytes);
   std::vector<RecordStream> streams;
   streams.reserve(intervals.size());
-  for (const auto& [output_index, positions] : intervals) {
-    const uint64_t share_bytes = __uint128_t{shared_bytes} * positions.get_count() / record_count;
-    streams.emplace_back(files[output_index], positions, std::max(share_bytes, min_share_bytes),
-                         /*checks_last_file=*/!selection.has_key());
+  for (size_t index = 0; index < intervals.size(); ++index) {
+    const uint64_t share_bytes = __uint128_t{shared_bytes} * units[index].get_count() / unit_count;
+    streams.emplace_back(
+        files[intervals[index].output_index], units[index], std::max(share_bytes, min_share_bytes),
+        /*checks_last_file=*/!selection.has_key(), merges_rows ? &format_.get_syntax() : nullptr);
     RS_RETURN_IF_ERROR(streams.back().start_reads());
   }
-  Status status = merge_streams(layout_, streams, consume);
+  if (streams.empty()) return {};
+  Status status = streams.size() == 1 ? copy_stream(streams[0], consume)
+                  : merges_rows       ? merge_row_streams(streams, consume)
+                                      : merge_streams(format_.get_layout(), streams, consume);
   if (!absl::IsNotFound(status)) return status;
   return change_error_code(status, StatusCode::kDataLoss);  // Deleted since open_ranges.
 }

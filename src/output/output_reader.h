@@ -8,9 +8,9 @@
 
 #include "base/status.h"
 #include "output/manifest.h"
+#include "output/output_format.h"
 #include "output/record_selection.h"
 #include "output/stream_merger.h"
-#include "sort/record_layout.h"
 
 namespace rangesort::output {
 
@@ -23,8 +23,8 @@ class OutputReader {
     bool is_late = false;  // It has no effect on the boundaries of shards.
   };
 
-  // Returns kInvalidArgument if the outputs differ in key or record size, or if their merge needs
-  // more than `memory_bytes`. Requires: at least one output.
+  // Returns kInvalidArgument if the outputs differ in key, format or columns, or if their merge
+  // needs more than `memory_bytes`. Requires: at least one output.
   static Result<OutputReader> create(std::vector<Output> outputs,
                                      uint64_t memory_bytes = UINT64_MAX);
 
@@ -32,7 +32,8 @@ class OutputReader {
   static Result<OutputReader> open(const std::string& output_url);
 
   const std::vector<Output>& get_outputs() const { return outputs_; }
-  const sort::RecordLayout& get_layout() const { return layout_; }
+  // For CSV and TSV, it has the header of the first output that has columns.
+  const OutputFormat& get_format() const { return format_; }
 
   // Returns the columns of the outputs that have any, or kInvalidArgument if those differ.
   Result<std::string> get_columns() const;
@@ -43,17 +44,18 @@ class OutputReader {
   // Returns the errors of locate_selection. Checks the existence and size of all files that it
   // needs before the first call of `consume`, and each block before it searches or returns a
   // record of it. For an output without block checksums, see RecordStream: all shards of the whole
-  // output together check every file. Equal keys are in the order of the outputs.
+  // output together check every file. Equal keys are in the order of the outputs. `consume`
+  // gets no header.
   Status read_records(const RecordSelection& selection, const RecordConsumer& consume) const;
 
  private:
-  OutputReader(std::vector<Output> outputs, sort::RecordLayout layout, uint64_t read_ahead_bytes)
+  OutputReader(std::vector<Output> outputs, OutputFormat format, uint64_t read_ahead_bytes)
       : outputs_(std::move(outputs)),
-        layout_(std::move(layout)),
+        format_(std::move(format)),
         max_read_ahead_bytes_(read_ahead_bytes) {}
 
   std::vector<Output> outputs_;
-  sort::RecordLayout layout_;
+  OutputFormat format_;
   uint64_t max_read_ahead_bytes_;  // Of all streams, beyond their first blocks.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "output/block_checksums.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 
 namespace rangesort::output {
@@ -35,53 +36,80 @@ void ChecksumFileReader::release_pages(uint64_t end_index) {
   if (end_index * kBlockChecksumBytes == file_.size_bytes()) pages_.clear();
 }
 
-RangeReader::RangeReader(const Manifest& manifest, const ManifestRange& range,
-                         proto::InputFile file, ChecksumFileReader* checksums,
-                         uint64_t first_checksum_index)
-    : range_(range),
-      file_(std::move(file)),
-      record_size_(manifest.record_size),
-      block_record_count_(manifest.has_block_checksums() ? manifest.block_record_count
-                                                         : get_block_record_count(record_size_)),
-      checksums_(checksums),
-      first_checksum_index_(first_checksum_index) {
-  if (manifest.is_compressed()) {
-    frames_ = std::make_unique<FrameReader>(file_, uint64_t{block_record_count_} * record_size_);
+RangeReader::RangeReader(proto::InputFile file, const RangeBlocks& blocks)
+    : file_(std::move(file)), blocks_(blocks) {
+  if (proto::is_compressed(file_)) {
+    frames_ =
+        std::make_unique<FrameReader>(file_, uint64_t{blocks.block_unit_count} * blocks.unit_size);
   }
 }
 
-RecordInterval RangeReader::find_block(uint64_t record_index) const {
-  const uint64_t begin = record_index - record_index % block_record_count_;
-  return {begin, std::min(begin + block_record_count_, range_.record_count)};
+uint64_t RangeReader::count_blocks() const {
+  return divide_rounding_up(get_unit_count(), blocks_.block_unit_count);
+}
+
+RecordInterval RangeReader::find_block(uint64_t unit_index) const {
+  const uint64_t begin = unit_index - unit_index % blocks_.block_unit_count;
+  return {begin, std::min(begin + blocks_.block_unit_count, get_unit_count())};
+}
+
+RecordInterval RangeReader::find_blocks(RecordInterval units, uint64_t max_bytes) const {
+  RecordInterval blocks = find_block(units.begin);
+  while (blocks.end < std::min(units.end, get_unit_count()) &&
+         (find_block(blocks.end).end - blocks.begin) * blocks_.unit_size <= max_bytes) {
+    blocks.end = find_block(blocks.end).end;
+  }
+  return blocks;
 }
 
 Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> records) const {
-  const uint64_t offset_bytes = blocks.begin * record_size_;
+  const uint32_t unit_size = blocks_.unit_size;
+  const uint64_t offset_bytes = blocks.begin * unit_size;
   RS_RETURN_IF_ERROR(frames_ ? frames_->read_blocks(offset_bytes, records)
                              : storage::read_file_range(file_, offset_bytes, records));
-  if (checksums_ == nullptr) return absl::OkStatus();
-  for (uint64_t begin = blocks.begin; begin < blocks.end; begin += block_record_count_) {
-    const uint64_t block_index = begin / block_record_count_;
+  if (blocks_.checksums == nullptr) return absl::OkStatus();
+  for (uint64_t begin = blocks.begin; begin < blocks.end; begin += blocks_.block_unit_count) {
+    const uint64_t block_index = begin / blocks_.block_unit_count;
     const std::span<const std::byte> block = records.subspan(
-        (begin - blocks.begin) * record_size_, find_block(begin).get_count() * record_size_);
-    const uint64_t checksum = compute_block_checksum(block, block_index, range_.block_digest);
-    RS_ASSIGN_OR_RETURN(const uint64_t expected_checksum,
-                        checksums_->read_checksum(first_checksum_index_ + block_index));
-    if (checksum != expected_checksum) {
+        (begin - blocks.begin) * unit_size, find_block(begin).get_count() * unit_size);
+    const uint64_t checksum = compute_block_checksum(block, block_index, blocks_.block_digest);
+    RS_ASSIGN_OR_RETURN(const BlockEntry entry, read_block_entry(block_index));
+    if (checksum != entry.checksum) {
       return make_path_error(StatusCode::kDataLoss, get_url(),
                              "file={}: the block at offset_bytes={} has checksum={:016x}, but "
                              "checksum_file={} has checksum={:016x}",
-                             get_url(), begin * record_size_, checksum, checksums_->get_url(),
-                             expected_checksum);
+                             get_url(), begin * unit_size, checksum, blocks_.checksums->get_url(),
+                             entry.checksum);
     }
   }
   return absl::OkStatus();
 }
 
+Result<BlockEntry> RangeReader::read_block_entry(uint64_t block_index) const {
+  const uint64_t index = locate_checksum(block_index);
+  RS_ASSIGN_OR_RETURN(const uint64_t checksum, blocks_.checksums->read_checksum(index));
+  if (!blocks_.has_block_index) return BlockEntry{checksum};
+  RS_ASSIGN_OR_RETURN(const uint64_t position, blocks_.checksums->read_checksum(index + 1));
+  return decode_block_entry(checksum, position);
+}
+
+Result<uint64_t> RangeReader::find_record_start(uint64_t block_index, uint64_t max_offset) const {
+  for (; block_index * kMaxBlockBytes < std::min(max_offset, get_unit_count()); ++block_index) {
+    RS_ASSIGN_OR_RETURN(const BlockEntry entry, read_block_entry(block_index));
+    if (!entry.record_offset) continue;
+    return std::min(block_index * kMaxBlockBytes + *entry.record_offset, max_offset);
+  }
+  return max_offset;
+}
+
 void RangeReader::release_checksums() const {
-  if (checksums_ == nullptr) return;
-  checksums_->release_pages(first_checksum_index_ +
-                            divide_rounding_up(range_.record_count, block_record_count_));
+  if (blocks_.checksums == nullptr) return;
+  blocks_.checksums->release_pages(locate_checksum(count_blocks()));
+}
+
+uint64_t RangeReader::locate_checksum(uint64_t block_index) const {
+  const uint64_t entry_bytes = blocks_.has_block_index ? kBlockEntryBytes : kBlockChecksumBytes;
+  return (blocks_.checksum_offset_bytes + block_index * entry_bytes) / kBlockChecksumBytes;
 }
 
 }  // namespace rangesort::output

@@ -10,13 +10,14 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "output/block_index.h"
 #include "output/frame_reader.h"
 #include "output/manifest.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::output {
 
-// Record indexes; `end` is exclusive.
+// Indexes of records or of units (see Manifest); `end` is exclusive.
 struct RecordInterval {
   uint64_t begin = 0;
   uint64_t end = 0;
@@ -40,34 +41,55 @@ class ChecksumFileReader {
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> pages_ ABSL_GUARDED_BY(mutex_);
 };
 
-// A block is the smallest part of the file that can be read and checked. Thread-safe.
+// How a range file is divided into blocks, and where their checksums are.
+struct RangeBlocks {
+  uint32_t unit_size = 0;
+  uint32_t block_unit_count = 0;
+  uint64_t block_digest = 0;
+  // Null, so that nothing is checked, only if the manifest has no block checksums.
+  ChecksumFileReader* checksums = nullptr;
+  uint64_t checksum_offset_bytes = 0;
+  bool has_block_index = false;
+};
+
+// A block is the smallest part of the file that can be read and checked. Intervals count units.
+// Thread-safe.
 class RangeReader {
  public:
-  // The range's checksums start at `first_checksum_index` of `checksums`, which is null, so that
-  // nothing is checked, only if the manifest has no block checksums. The referenced arguments must
-  // outlive the reader.
-  RangeReader(const Manifest& manifest, const ManifestRange& range, proto::InputFile file,
-              ChecksumFileReader* checksums, uint64_t first_checksum_index);
+  // `file` has been passed to describe_range_content. `blocks.checksums` must outlive the reader.
+  RangeReader(proto::InputFile file, const RangeBlocks& blocks);
 
   const std::string& get_url() const { return file_.url(); }
+  uint64_t get_unit_count() const { return file_.size_bytes() / blocks_.unit_size; }
+  uint64_t count_blocks() const;
 
-  // Returns the block that holds the record.
-  RecordInterval find_block(uint64_t record_index) const;
+  // Returns the block that holds the unit.
+  RecordInterval find_block(uint64_t unit_index) const;
+
+  // Returns the first blocks that hold `units`: one, and as many more as fit in `max_bytes`.
+  RecordInterval find_blocks(RecordInterval units, uint64_t max_bytes) const;
 
   // Fills `records` with `blocks`, one or more whole blocks. Returns kDataLoss if one is corrupt.
   Status read_blocks(RecordInterval blocks, std::span<std::byte> records) const;
+
+  // Only read_blocks shows that the entry is intact. Without a block index, it has only the
+  // checksum. Requires: the file has block checksums.
+  Result<BlockEntry> read_block_entry(uint64_t block_index) const;
+
+  // Returns the offset of the first record that starts in or after the block, but at most
+  // `max_offset`. As above, it is unchecked. Requires: the file has a block index.
+  Result<uint64_t> find_record_start(uint64_t block_index, uint64_t max_offset) const;
 
   // Frees the pages of the checksum file if this is its last range. Otherwise a read would keep
   // 32 MB for each TB.
   void release_checksums() const;
 
  private:
-  const ManifestRange& range_;
+  // Returns the index of the block's first word in the checksum file.
+  uint64_t locate_checksum(uint64_t block_index) const;
+
   proto::InputFile file_;
-  uint32_t record_size_;
-  uint32_t block_record_count_;
-  ChecksumFileReader* checksums_;
-  uint64_t first_checksum_index_;
+  RangeBlocks blocks_;
   std::unique_ptr<FrameReader> frames_;  // Null for a raw file.
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "sort/record_format.h"
 
 namespace rangesort::output {
 namespace {
@@ -15,46 +16,83 @@ constexpr uint64_t kSearchFanOut = 4;
 // From this many outputs, their binary searches keep a store busy, with a third fewer reads.
 constexpr size_t kMinBinarySearchOutputCount = 8;
 // The blocks of several searches in the largest file.
-constexpr size_t kMaxCachedBlockCount = 128;
+constexpr uint64_t kMaxCachedBytes = 128 * kMaxBlockBytes;
 
 }  // namespace
 
-RecordLocator::RecordLocator(OutputFiles& files, const sort::RecordLayout& layout,
-                             size_t output_count)
+RecordLocator::RecordLocator(OutputFiles& files, const OutputFormat& format, size_t output_count)
     : files_(files),
-      layout_(layout),
+      format_(format),
       fan_out_(output_count < kMinBinarySearchOutputCount ? kSearchFanOut : 2) {}
 
 Result<uint64_t> RecordLocator::find_lower_bound(std::string_view key_prefix,
                                                  RecordInterval positions) {
-  return find_partition_point([&](std::string_view key) { return key < key_prefix; }, positions);
+  return find_partition_point([&](std::string_view key) { return key < key_prefix; }, key_prefix,
+                              positions);
 }
 
 Result<uint64_t> RecordLocator::find_upper_bound(std::string_view key_prefix,
                                                  RecordInterval positions) {
   return find_partition_point(
       [&](std::string_view key) { return key.substr(0, key_prefix.size()) <= key_prefix; },
-      positions);
+      key_prefix, positions);
 }
 
-Result<std::string> RecordLocator::read_key(uint64_t position) {
+Result<uint64_t> RecordLocator::find_value_end(std::string_view first_value,
+                                               RecordInterval positions) {
+  return find_partition_point(
+      [&](std::string_view key) { return format_.get_first_field(key) <= first_value; },
+      first_value, positions);
+}
+
+Result<std::string> RecordLocator::read_first_value(uint64_t position) {
   RS_RETURN_IF_ERROR(load_blocks({position}));
-  const auto& [start, records] = *std::prev(blocks_.upper_bound(position));
-  return layout_.get_normalized_key(&records[(position - start) * layout_.get_record_size()]);
+  const auto& [start, block] = *std::prev(blocks_.upper_bound(position));
+  return std::string(format_.get_first_field(block.get_key(position - start)));
+}
+
+Result<RecordInterval> RecordLocator::locate_units(RecordInterval positions) {
+  if (!format_.is_text()) return positions;
+  RS_ASSIGN_OR_RETURN(const uint64_t begin, locate_unit(positions.begin));
+  RS_ASSIGN_OR_RETURN(const uint64_t end, locate_unit(positions.end));
+  return RecordInterval{begin, end};
+}
+
+Result<uint64_t> RecordLocator::locate_unit(uint64_t position) {
+  const size_t range_index = files_.find_range_index(position);
+  const uint64_t unit_start = files_.get_unit_start(range_index);
+  if (position == files_.get_range_start(range_index)) return unit_start;
+  RS_RETURN_IF_ERROR(load_blocks({position}));
+  const auto& [start, block] = *std::prev(blocks_.upper_bound(position));
+  return unit_start + block.get_offset_bytes(position - start);
 }
 
 Result<uint64_t> RecordLocator::find_partition_point(const KeyPredicate& is_left,
+                                                     std::string_view bound,
                                                      RecordInterval positions) {
+  // A key of the manifest that was truncated within `bound` may be on either side of it.
+  const auto is_undecided = [&](std::string_view key) {
+    return format_.is_text() && key.size() == sort::kMaxCutKeySize && bound.starts_with(key);
+  };
   const std::vector<ManifestRange>& ranges = files_.get_manifest().ranges;
-  const auto range = std::ranges::partition_point(ranges, is_left, &ManifestRange::last_key);
-  const size_t range_index = range - ranges.begin();
-  const uint64_t range_start = files_.get_range_start(range_index);
+  const auto find_range_start = [&](const auto& is_left_range) {
+    return files_.get_range_start(std::ranges::partition_point(ranges, is_left_range) -
+                                  ranges.begin());
+  };
+  const uint64_t begin = find_range_start([&](const ManifestRange& range) {
+    return !is_undecided(range.last_key) && is_left(range.last_key);
+  });
+  const uint64_t end = find_range_start([&](const ManifestRange& range) {
+    return is_undecided(range.first_key) || is_left(range.first_key);
+  });
   const auto clamp_position = [&](uint64_t position) {
     return std::clamp(position, positions.begin, positions.end);
   };
-  if (range == ranges.end() || !is_left(range->first_key)) return clamp_position(range_start);
-  RecordInterval candidates = {clamp_position(range_start + 1),
-                               clamp_position(range_start + range->record_count - 1)};
+  if (begin >= end) return clamp_position(begin);
+  // Otherwise the first and the last record are on different sides.
+  const uint64_t known_count = bound.size() < sort::kMaxCutKeySize || !format_.is_text() ? 1 : 0;
+  RecordInterval candidates = {clamp_position(begin + known_count),
+                               clamp_position(end - known_count)};
   while (true) {
     candidates = search_cached_blocks(candidates, is_left);
     if (candidates.begin >= candidates.end) return candidates.end;
@@ -68,14 +106,12 @@ Result<uint64_t> RecordLocator::find_partition_point(const KeyPredicate& is_left
 
 RecordInterval RecordLocator::search_cached_blocks(RecordInterval candidates,
                                                    const KeyPredicate& is_left) const {
-  const uint32_t record_size = layout_.get_record_size();
   for (const auto& block : blocks_) {
     const uint64_t begin = std::max(candidates.begin, block.first);
-    const uint64_t end = std::min(candidates.end, block.first + block.second.size() / record_size);
+    const uint64_t end = std::min(candidates.end, block.first + block.second.get_record_count());
     if (begin >= end) continue;
     const auto is_left_position = [&](uint64_t position) {
-      return is_left(
-          layout_.get_normalized_key(&block.second[(position - block.first) * record_size]));
+      return is_left(block.second.get_key(position - block.first));
     };
     const uint64_t point = *std::partition_point(
         boost::make_counting_iterator(begin), boost::make_counting_iterator(end), is_left_position);
@@ -86,22 +122,42 @@ RecordInterval RecordLocator::search_cached_blocks(RecordInterval candidates,
 }
 
 Status RecordLocator::load_blocks(const std::vector<uint64_t>& positions) {
-  RS_RETURN_IF_ERROR(files_.open_ranges({positions.front(), positions.front() + 1}));
-  const size_t range_index = files_.find_range_index(positions.front());
-  const uint64_t range_start = files_.get_range_start(range_index);
-  const RangeReader& reader = files_.get_reader(range_index);
-  if (blocks_.size() >= kMaxCachedBlockCount) blocks_.clear();
-  std::vector<std::pair<RecordInterval, std::vector<std::byte>>> reads;
+  struct BlockRead {
+    const RangeReader* reader;
+    uint64_t start;
+    BlockLocation location;
+    SearchBlock block;
+  };
+  if (cached_bytes_ >= kMaxCachedBytes) {
+    blocks_.clear();
+    cached_bytes_ = 0;
+  }
+  std::vector<BlockRead> reads;
   for (const uint64_t position : positions) {
-    const RecordInterval block = reader.find_block(position - range_start);
-    if (blocks_.contains(range_start + block.begin)) continue;
-    if (!reads.empty() && reads.back().first.begin == block.begin) continue;
-    reads.emplace_back(block, block.get_count() * layout_.get_record_size());
+    RS_RETURN_IF_ERROR(files_.open_ranges({position, position + 1}));
+    const size_t range_index = files_.find_range_index(position);
+    const uint64_t range_start = files_.get_range_start(range_index);
+    const RangeReader& reader = files_.get_reader(range_index);
+    RS_ASSIGN_OR_RETURN(
+        const BlockLocation location,
+        locate_block(format_, reader, files_.get_manifest().ranges[range_index].record_count,
+                     position - range_start));
+    const uint64_t start = range_start + location.records.begin;
+    if (const auto cached = blocks_.find(start); cached != blocks_.end()) {
+      if (position - start < cached->second.get_record_count()) continue;
+    }
+    if (reads.empty() || reads.back().start != start ||
+        reads.back().location.units.begin != location.units.begin) {
+      reads.push_back({&reader, start, location});
+    }
   }
   RS_RETURN_IF_ERROR(run_in_parallel(reads.size(), reads.size(), [&](size_t index, size_t) {
-    return reader.read_blocks(reads[index].first, reads[index].second);
+    return reads[index].block.read_records(format_, *reads[index].reader, reads[index].location);
   }));
-  for (auto& [block, records] : reads) blocks_[range_start + block.begin] = std::move(records);
+  for (BlockRead& read : reads) {
+    cached_bytes_ += read.block.get_memory_bytes();
+    blocks_[read.start] = std::move(read.block);
+  }
   return absl::OkStatus();
 }
 

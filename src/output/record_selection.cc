@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "text/key_values.h"
 
 namespace rangesort::output {
 namespace {
@@ -63,6 +64,37 @@ Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& select
     RS_RETURN_IF_ERROR(check_bounds(*selection.from_key, *selection.to_key, layout));
   }
   return conditions;
+}
+
+Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& selection,
+                                                   const text::TextFormat& format) {
+  std::vector<KeyCondition> conditions;
+  const auto add_start = [&](const std::string& key) {
+    conditions.push_back({.pattern = {{key}}, .selects_equal = true, .selects_later = true});
+  };
+  const auto add_end = [&](const std::string& key) {
+    conditions.push_back({.pattern = {{key}}, .selects_earlier = true});
+  };
+  for (const bool is_prefix : {false, true}) {
+    const std::optional<std::string>& values =
+        is_prefix ? selection.prefix_key : selection.exact_key;
+    if (!values) continue;
+    RS_ASSIGN_OR_RETURN(const auto keys, text::parse_key_values(format, *values, is_prefix));
+    add_start(keys.begin);
+    if (keys.end) add_end(*keys.end);
+  }
+  text::KeyInterval from_keys;
+  if (selection.from_key) {
+    RS_ASSIGN_OR_RETURN(from_keys, text::parse_key_values(format, *selection.from_key));
+    add_start(from_keys.begin);
+  }
+  if (!selection.to_key) return conditions;
+  RS_ASSIGN_OR_RETURN(const auto to_keys, text::parse_key_values(format, *selection.to_key));
+  add_end(to_keys.begin);
+  if (from_keys.begin <= to_keys.begin) return conditions;
+  return make_error(
+      StatusCode::kInvalidArgument, "--from \"{}\" is after --to \"{}\" in the order of key={}",
+      selection.from_key.value_or(""), *selection.to_key, format.get_canonical_options().key);
 }
 
 // Appends the parts of `positions` that `condition` selects. Their keys start with `key_prefix`,
@@ -123,7 +155,6 @@ Result<Intervals> locate_keys(std::span<const KeyCondition> conditions,
 // Returns one position in each of `candidates`: the change of the first key field that is nearest
 // to `rank` in their merged order, the lower one in a tie. Requires: rank <= their record count.
 Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t rank,
-                                                  uint32_t first_field_size,
                                                   std::span<RecordLocator> locators) {
   const auto get_count = [](const SelectedInterval& item) { return item.positions.get_count(); };
   // `rank` is relative to the start of `candidates`, whose ends are changes of the field.
@@ -132,8 +163,8 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
     const SelectedInterval& largest = *std::ranges::max_element(candidates, {}, get_count);
     const uint64_t pivot = largest.positions.begin +
                            __uint128_t{rank} * get_count(largest) / count_records(candidates);
-    RS_ASSIGN_OR_RETURN(std::string value, locators[largest.output_index].read_key(pivot));
-    value.resize(first_field_size);
+    RS_ASSIGN_OR_RETURN(const std::string value,
+                        locators[largest.output_index].read_first_value(pivot));
     Intervals below = candidates;
     Intervals above = candidates;
     RS_RETURN_IF_ERROR(visit_intervals(candidates, [&](size_t index) -> Status {
@@ -142,7 +173,7 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
       RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_lower_bound(value, positions));
       below[index].positions.end = begin;
       RS_ASSIGN_OR_RETURN(above[index].positions.begin,
-                          locator.find_upper_bound(value, {begin, positions.end}));
+                          locator.find_value_end(value, {begin, positions.end}));
       return absl::OkStatus();
     }));
     const uint64_t lower_rank = count_records(below);
@@ -187,10 +218,10 @@ Result<std::string> find_preceding_value(const std::string& value, const Interva
     RecordLocator& locator = locators[output_index];
     RS_ASSIGN_OR_RETURN(const uint64_t end, locator.find_lower_bound(value, positions));
     if (end == positions.begin) return absl::OkStatus();
-    RS_ASSIGN_OR_RETURN(keys[index], locator.read_key(end - 1));
+    RS_ASSIGN_OR_RETURN(keys[index], locator.read_first_value(end - 1));
     return absl::OkStatus();
   }));
-  return std::ranges::max(keys).substr(0, value.size());
+  return std::ranges::max(keys);
 }
 
 // Moves `value` back over its other paddings, but not over a further value of `intervals`, where
@@ -213,7 +244,7 @@ Status include_first_padding(const sort::KeyField& field, const Intervals& inter
 // Returns one position in each of `whole`. Shards that run before and after a late output appears
 // must agree, so the other outputs alone decide at which value of the first key field one starts.
 Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& whole,
-                                                 const sort::KeyField& first_field,
+                                                 const OutputFormat& format,
                                                  std::span<RecordLocator> locators,
                                                  const std::vector<bool>& is_late) {
   const bool has_first_output = std::ranges::count(is_late, false) > 0;
@@ -224,18 +255,19 @@ Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& w
   std::ranges::copy_if(whole, std::back_inserter(deciding), is_deciding);
   const uint64_t rank = __uint128_t{count_records(deciding)} * shard.index / shard.count;
   RS_ASSIGN_OR_RETURN(std::vector<uint64_t> boundary,
-                      find_field_boundary(deciding, rank, first_field.length, locators));
-  if (deciding.size() == whole.size() && (rank == 0 || first_field.is_integer())) return boundary;
+                      find_field_boundary(deciding, rank, locators));
+  const bool has_padding = !format.is_text() && !format.get_layout().get_fields()[0].is_integer();
+  if (deciding.size() == whole.size() && (rank == 0 || !has_padding)) return boundary;
   std::optional<std::string> first_value;
   for (size_t index = 0; index < deciding.size(); ++index) {
     if (boundary[index] == deciding[index].positions.end) continue;
     RS_ASSIGN_OR_RETURN(std::string value,
-                        locators[deciding[index].output_index].read_key(boundary[index]));
-    value.resize(first_field.length);
+                        locators[deciding[index].output_index].read_first_value(boundary[index]));
     if (!first_value || value < *first_value) first_value = std::move(value);
   }
-  if (first_value) {
-    RS_RETURN_IF_ERROR(include_first_padding(first_field, deciding, locators, *first_value));
+  if (first_value && has_padding) {
+    RS_RETURN_IF_ERROR(include_first_padding(format.get_layout().get_fields()[0], deciding,
+                                             locators, *first_value));
   }
   std::vector<uint64_t> starts(whole.size());
   RS_RETURN_IF_ERROR(visit_intervals(whole, [&](size_t index) -> Status {
@@ -249,11 +281,11 @@ Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& w
   return starts;
 }
 
-Result<Intervals> locate_shard(Shard shard, const Intervals& whole,
-                               const sort::KeyField& first_field, std::span<RecordLocator> locators,
+Result<Intervals> locate_shard(Shard shard, const Intervals& whole, const OutputFormat& format,
+                               std::span<RecordLocator> locators,
                                const std::vector<bool>& is_late) {
   const auto find_shard_start = [&](uint32_t shard_index) {
-    return locate_shard_start({shard_index, shard.count}, whole, first_field, locators, is_late);
+    return locate_shard_start({shard_index, shard.count}, whole, format, locators, is_late);
   };
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> begins, find_shard_start(shard.index));
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> ends, find_shard_start(shard.index + 1));
@@ -286,17 +318,19 @@ uint64_t count_records(std::span<const SelectedInterval> intervals) {
 }
 
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
-                                                       const sort::RecordLayout& layout,
+                                                       const OutputFormat& format,
                                                        std::span<RecordLocator> locators,
                                                        const std::vector<bool>& is_late) {
   if (selection.shard && selection.shard->index >= selection.shard->count) {
     return make_error(StatusCode::kInvalidArgument, "shard_index={} must be below shard_count={}",
                       selection.shard->index, selection.shard->count);
   }
-  RS_ASSIGN_OR_RETURN(const auto conditions, parse_conditions(selection, layout));
+  RS_ASSIGN_OR_RETURN(const auto conditions,
+                      format.is_text() ? parse_conditions(selection, format.get_syntax().format)
+                                       : parse_conditions(selection, format.get_layout()));
   RS_ASSIGN_OR_RETURN(Intervals intervals, locate_keys(conditions, locators));
   if (!selection.shard) return intervals;
-  return locate_shard(*selection.shard, intervals, layout.get_fields()[0], locators, is_late);
+  return locate_shard(*selection.shard, intervals, format, locators, is_late);
 }
 
 }  // namespace rangesort::output

@@ -12,7 +12,6 @@
 #include "base/status.h"
 #include "output/record_locator.h"
 #include "sort/key_text.h"
-#include "sort/record_layout.h"
 
 namespace rangesort::output {
 
@@ -26,7 +25,8 @@ struct Shard {
 
 // The records that meet every given condition. Keys are as typed: comma-separated field values,
 // of which trailing ones may be omitted. A short value of type bytes matches that value padded with
-// NUL bytes or with spaces; the last one is a prefix instead, except in `exact_key`.
+// NUL bytes or with spaces; the last one is a prefix instead, except in `exact_key`. For text
+// formats, see text/key_values.h.
 struct RecordSelection {
   std::optional<std::string> from_key;  // Inclusive.
   std::optional<std::string> to_key;    // Exclusive.
@@ -48,7 +48,7 @@ struct SelectedInterval {
 // Returns nonempty intervals in order of output. `locators` and `is_late` have one element for each
 // output. Returns kInvalidArgument for an invalid key or shard, and if from_key is after to_key.
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
-                                                       const sort::RecordLayout& layout,
+                                                       const OutputFormat& format,
                                                        std::span<RecordLocator> locators,
                                                        const std::vector<bool>& is_late);
 

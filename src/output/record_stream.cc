@@ -5,6 +5,7 @@
 
 #include "base/sizes.h"
 #include "base/threads.h"
+#include "output/range_decoder.h"
 #include "sort/checksum.h"
 
 namespace rangesort::output {
@@ -13,12 +14,55 @@ namespace {
 // Large enough for direct I/O and for the cost of an S3 request not to matter.
 constexpr uint64_t kMaxChunkBytes = 4 * kMiB;
 
+// The units of one file that a chunk returns, and the blocks that it reads for them.
+struct ChunkPlan {
+  RecordInterval units;
+  RecordInterval blocks;
+};
+
+ChunkPlan plan_fixed_chunk(const RangeReader& reader, RecordInterval units, uint64_t chunk_bytes) {
+  const RecordInterval blocks = reader.find_blocks(units, chunk_bytes);
+  return {{units.begin, blocks.end}, blocks};
+}
+
+// The chunk ends at the first record of a block, so that it can be decoded by itself, and a read
+// that fails has returned only whole records. It reads that block too, which checks its entry.
+Result<ChunkPlan> plan_text_chunk(const RangeReader& reader, RecordInterval units,
+                                  uint64_t chunk_bytes) {
+  const uint64_t block_count = std::max<uint64_t>(chunk_bytes / kMaxBlockBytes, 2) - 1;
+  RS_ASSIGN_OR_RETURN(
+      const uint64_t end,
+      reader.find_record_start(units.begin / kMaxBlockBytes + block_count, units.end));
+  return ChunkPlan{{units.begin, end},
+                   reader.find_blocks({units.begin, std::min(end + 1, units.end)}, UINT64_MAX)};
+}
+
+// Writes the rows of `records` to `rows`, which it enlarges as needed. Returns their size.
+Result<size_t> write_rows(const text::RecordSyntax& syntax, std::span<const std::byte> records,
+                          const std::string& url, uint64_t start_offset, AlignedBuffer& rows) {
+  size_t row_bytes = 0;
+  RS_RETURN_IF_ERROR(
+      visit_rows(syntax, records, url, start_offset, [&](const sort::RowContent& row, uint64_t) {
+        const size_t end_bytes = row_bytes + row.get_row_bytes();
+        if (end_bytes > rows.size()) {
+          RS_ASSIGN_OR_RETURN(AlignedBuffer larger, AlignedBuffer::allocate(2 * end_bytes));
+          std::ranges::copy(rows.get_span().first(row_bytes), larger.data());
+          rows = std::move(larger);
+        }
+        sort::Row::write(row, rows.get_span().subspan(std::exchange(row_bytes, end_bytes)));
+        return Status();
+      }));
+  return row_bytes;
+}
+
 }  // namespace
 
 RecordStream::RecordStream(const OutputFiles& files, RecordInterval positions,
-                           uint64_t read_ahead_bytes, bool checks_last_file)
+                           uint64_t read_ahead_bytes, bool checks_last_file,
+                           const text::RecordSyntax* row_syntax)
     : files_(files),
       positions_(positions),
+      row_syntax_(row_syntax),
       chunk_bytes_(std::min(kMaxChunkBytes, read_ahead_bytes / 2)),
       max_pending_count_(divide_rounding_up(read_ahead_bytes, chunk_bytes_)),
       read_position_(positions.begin),
@@ -46,8 +90,10 @@ Result<RecordChunk> RecordStream::read_chunk() {
     if (pending_chunks_.empty()) return RecordChunk{};
     PendingChunk pending = std::move(pending_chunks_.front());
     pending_chunks_.pop_front();
-    RS_ASSIGN_OR_RETURN(const uint64_t checksum, pending.record_checksum.get());
-    file_checksum_ += checksum;
+    RS_ASSIGN_OR_RETURN(const ReadResult result, pending.result.get());
+    file_checksum_ += result.record_checksum;
+    if (pending.rows)
+      pending.chunk = {pending.rows, pending.rows->get_span().first(result.row_bytes)};
     if (pending.is_last_of_file) files_.get_reader(pending.range_index).release_checksums();
     if (pending.needs_file_checksum && pending.is_last_of_file) {
       RS_RETURN_IF_ERROR(check_range_checksum(files_.get_manifest().ranges[pending.range_index],
@@ -60,39 +106,51 @@ Result<RecordChunk> RecordStream::read_chunk() {
 
 Status RecordStream::start_read() {
   const Manifest& manifest = files_.get_manifest();
-  const uint32_t record_size = manifest.record_size;
-  const size_t range_index = files_.find_range_index(read_position_);
-  const uint64_t range_start = files_.get_range_start(range_index);
-  const uint64_t range_end = files_.get_range_start(range_index + 1);
+  const uint32_t unit_size = manifest.record_size;
+  const size_t range_index = files_.find_unit_range_index(read_position_);
+  const uint64_t range_start = files_.get_unit_start(range_index);
+  const uint64_t range_end = files_.get_unit_start(range_index + 1);
   const RangeReader& reader = files_.get_reader(range_index);
 
-  const uint64_t begin = reader.find_block(read_position_ - range_start).begin;
-  const uint64_t end_limit = std::min(read_end_, range_end) - range_start;
-  RecordInterval blocks = {begin, reader.find_block(begin).end};
-  while (blocks.end < end_limit &&
-         (reader.find_block(blocks.end).end - begin) * record_size <= chunk_bytes_) {
-    blocks.end = reader.find_block(blocks.end).end;
-  }
+  const RecordInterval units = {std::max(read_position_ - range_start, files_.get_header_bytes()),
+                                std::min(read_end_, range_end) - range_start};
+  RS_ASSIGN_OR_RETURN(const ChunkPlan plan, manifest.text
+                                                ? plan_text_chunk(reader, units, chunk_bytes_)
+                                                : plan_fixed_chunk(reader, units, chunk_bytes_));
+  const uint64_t size_bytes = plan.blocks.get_count() * unit_size;
   RS_ASSIGN_OR_RETURN(const std::shared_ptr<AlignedBuffer> buffer,
-                      buffers_.acquire_buffer(blocks.get_count() * record_size));
-  const std::span<std::byte> records = buffer->get_span().first(blocks.get_count() * record_size);
-
+                      buffers_.acquire_buffer(size_bytes));
+  std::shared_ptr<AlignedBuffer> rows;
+  if (row_syntax_ != nullptr) {
+    RS_ASSIGN_OR_RETURN(rows, row_buffers_.acquire_buffer(chunk_bytes_));
+  }
+  const std::span<std::byte> bytes = buffer->get_span().first(size_bytes);
   const uint64_t selected_end =
-      std::clamp(positions_.end, read_position_, range_start + blocks.end);
+      std::clamp(positions_.end, range_start + units.begin, range_start + plan.units.end);
+  const std::span<const std::byte> records =
+      bytes.subspan((units.begin - plan.blocks.begin) * unit_size,
+                    (selected_end - range_start - units.begin) * unit_size);
   const bool needs_file_checksum =
       !manifest.has_block_checksums() && positions_.begin <= range_start && range_end <= read_end_;
-  const auto read_records = [=, &reader]() -> Result<uint64_t> {
-    RS_RETURN_IF_ERROR(reader.read_blocks(blocks, records));
-    return needs_file_checksum ? sort::compute_record_checksum(records, record_size) : 0;
+  const auto read_records = [=, &reader, syntax = row_syntax_,
+                             row_buffer = rows.get()]() -> Result<ReadResult> {
+    RS_RETURN_IF_ERROR(reader.read_blocks(plan.blocks, bytes));
+    ReadResult result;
+    if (needs_file_checksum)
+      result.record_checksum = sort::compute_record_checksum(bytes, unit_size);
+    if (syntax != nullptr) {
+      RS_ASSIGN_OR_RETURN(result.row_bytes,
+                          write_rows(*syntax, records, reader.get_url(), units.begin, *row_buffer));
+    }
+    return result;
   };
-  pending_chunks_.push_back(
-      {.range_index = range_index,
-       .chunk = {buffer, records.subspan((read_position_ - range_start - begin) * record_size,
-                                         (selected_end - read_position_) * record_size)},
-       .needs_file_checksum = needs_file_checksum,
-       .is_last_of_file = range_start + blocks.end == range_end,
-       .record_checksum = start_async(read_records)});
-  read_position_ = range_start + blocks.end;
+  pending_chunks_.push_back({.range_index = range_index,
+                             .chunk = {buffer, records},
+                             .rows = rows,
+                             .needs_file_checksum = needs_file_checksum,
+                             .is_last_of_file = range_start + plan.units.end == range_end,
+                             .result = start_async(read_records)});
+  read_position_ = range_start + plan.units.end;
   return absl::OkStatus();
 }
 

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "output/chunk_buffers.h"
 #include "output/output_files.h"
+#include "text/text_schema.h"
 
 namespace rangesort::output {
 
@@ -20,11 +21,13 @@ namespace rangesort::output {
 // and checks the rest of a file that starts in `positions`.
 class RecordStream {
  public:
+  // `positions` count units. With `row_syntax`, which must outlive the stream, a chunk holds rows
+  // (sort/row.h) in place of text records.
   RecordStream(const OutputFiles& files, RecordInterval positions, uint64_t read_ahead_bytes,
-               bool checks_last_file);
+               bool checks_last_file, const text::RecordSyntax* row_syntax = nullptr);
   RecordStream(RecordStream&&) = default;
 
-  uint64_t get_record_count() const { return positions_.get_count(); }
+  uint64_t get_unit_count() const { return positions_.get_count(); }
 
   // Starts the reads that fit in `read_ahead_bytes`, without waiting for any.
   Status start_reads();
@@ -33,25 +36,31 @@ class RecordStream {
   Result<RecordChunk> read_chunk();
 
  private:
+  struct ReadResult {
+    uint64_t record_checksum = 0;
+    size_t row_bytes = 0;
+  };
   struct PendingChunk {
     size_t range_index;
     RecordChunk chunk;
+    std::shared_ptr<AlignedBuffer> rows;
     bool needs_file_checksum;
     bool is_last_of_file;
-    // Last, so that destruction first waits for the read.
-    std::future<Result<uint64_t>> record_checksum;
+    std::future<Result<ReadResult>> result;  // Last, so that destruction first waits for the read.
   };
 
   Status start_read();
 
   const OutputFiles& files_;
   const RecordInterval positions_;
+  const text::RecordSyntax* const row_syntax_;
   const uint64_t chunk_bytes_;
   const size_t max_pending_count_;
   uint64_t read_position_;
   uint64_t read_end_;
   uint64_t file_checksum_ = 0;  // Of the returned chunks of the current file.
   ChunkBuffers buffers_;
+  ChunkBuffers row_buffers_;
   std::deque<PendingChunk> pending_chunks_;
 };
 

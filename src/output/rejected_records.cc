@@ -4,9 +4,11 @@
 
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "output/json_document.h"
 #include "proto/text_parts.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -38,6 +40,20 @@ void add_rejected_records(storage::OutputStorage& storage, const proto::JobRecor
   rejected.path = storage.get_published_path(job.request().output_url(), staged_url,
                                              std::string(kRejectedRecordsName));
   publication.metadata_files.push_back({rejected.path, std::move(content)});
+}
+
+Status check_rejected_file(const std::string& output_url, const RejectedRecords& rejected) {
+  if (rejected.record_count == 0) return {};
+  RS_ASSIGN_OR_RETURN(const proto::InputFile file,
+                      pin_listed_file(output_url, rejected.path, rejected.size_bytes));
+  std::vector<std::byte> content(rejected.size_bytes);
+  RS_RETURN_IF_ERROR(storage::read_file_range(file, 0, content));
+  const uint64_t checksum = XXH3_64bits(content.data(), content.size());
+  if (checksum == rejected.file_checksum) return {};
+  return make_path_error(
+      StatusCode::kDataLoss, file.url(),
+      "file={}: checksum={:016x} differs from the manifest's file_checksum={:016x}", file.url(),
+      checksum, rejected.file_checksum);
 }
 
 }  // namespace rangesort::output

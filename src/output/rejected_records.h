@@ -15,4 +15,7 @@ inline constexpr std::string_view kRejectedRecordsName = "_rejected.jsonl";
 void add_rejected_records(storage::OutputStorage& storage, const proto::JobRecord& job,
                           Manifest& manifest, storage::PublishRequest& publication);
 
+// Returns kDataLoss unless the output's file of rejected records, if any, is as `rejected` states.
+Status check_rejected_file(const std::string& output_url, const RejectedRecords& rejected);
+
 }  // namespace rangesort::output

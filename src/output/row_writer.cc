@@ -19,12 +19,13 @@ constexpr size_t kMaxStartedCount = 24;
 
 }  // namespace
 
-RowWriter::RowWriter(const RowFormatter& formatter, uint32_t record_size, TextConsumer consume)
+RowWriter::RowWriter(const RowFormatter& formatter, uint32_t record_size, TextConsumer consume,
+                     bool omits_header)
     : formatter_(formatter),
       batch_bytes_(std::min(kMaxBatchBytes / record_size, kMaxBatchRecordCount) * record_size),
       max_started_count_(std::min<size_t>(2 * get_usable_cpu_count(), kMaxStartedCount)),
       consume_(std::move(consume)),
-      unwritten_header_(formatter.get_header()) {}
+      unwritten_header_(omits_header ? std::string_view() : formatter.get_header()) {}
 
 Status RowWriter::add_records(const RecordChunk& chunk) {
   for (std::span<const std::byte> records = chunk.records; !records.empty();) {

@@ -22,7 +22,8 @@ class RowWriter {
   using TextConsumer = std::function<Status(std::string_view text)>;
 
   // `formatter` must outlive the writer.
-  RowWriter(const RowFormatter& formatter, uint32_t record_size, TextConsumer consume);
+  RowWriter(const RowFormatter& formatter, uint32_t record_size, TextConsumer consume,
+            bool omits_header = false);
 
   Status add_records(const RecordChunk& chunk);
 

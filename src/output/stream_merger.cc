@@ -1,6 +1,7 @@
 #include "output/stream_merger.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/sizes.h"
 #include "sort/key_words.h"
 #include "sort/record_merger.h"
+#include "sort/row_merger.h"
 
 namespace rangesort::output {
 namespace {
@@ -30,9 +32,14 @@ class ChunkAssembler {
       RS_RETURN_IF_ERROR(flush_records());
       return consume_({source.buffer, records});
     }
+    return copy_records(records);
+  }
+
+  Status copy_records(std::span<const std::byte> records) {
     if (!buffer_ || buffer_->size() - end_offset_ < records.size()) {
       RS_RETURN_IF_ERROR(flush_records());
-      RS_ASSIGN_OR_RETURN(buffer_, buffers_.acquire_buffer(kCopyBufferBytes));
+      RS_ASSIGN_OR_RETURN(buffer_,
+                          buffers_.acquire_buffer(std::max(kCopyBufferBytes, records.size())));
       begin_offset_ = end_offset_ = 0;
     }
     std::memcpy(buffer_->data() + end_offset_, records.data(), records.size());
@@ -125,14 +132,21 @@ class StreamMerger {
   std::vector<size_t> queue_;        // The unfinished streams; the last has the next record.
 };
 
+// `chunks` keeps the current chunk of each stream.
+sort::RefillFunction make_refill_function(std::span<RecordStream> streams,
+                                          std::vector<RecordChunk>& chunks) {
+  chunks.resize(streams.size());
+  return [streams, &chunks](size_t index) -> Result<std::span<const std::byte>> {
+    RS_ASSIGN_OR_RETURN(chunks[index], streams[index].read_chunk());
+    return chunks[index].records;
+  };
+}
+
 Status merge_single_records(const sort::RecordLayout& layout, std::span<RecordStream> streams,
                             const RecordConsumer& consume) {
-  std::vector<RecordChunk> chunks(streams.size());
-  const std::unique_ptr<sort::RecordSource> merger = sort::make_record_merger(
-      layout, streams.size(), [&](size_t index) -> Result<std::span<const std::byte>> {
-        RS_ASSIGN_OR_RETURN(chunks[index], streams[index].read_chunk());
-        return chunks[index].records;
-      });
+  std::vector<RecordChunk> chunks;
+  const std::unique_ptr<sort::RecordSource> merger =
+      sort::make_record_merger(layout, streams.size(), make_refill_function(streams, chunks));
   ChunkBuffers buffers;
   while (true) {
     RS_ASSIGN_OR_RETURN(const auto buffer, buffers.acquire_buffer(kCopyBufferBytes));
@@ -150,14 +164,37 @@ Status merge_streams(const sort::RecordLayout& layout, std::span<RecordStream> s
   double total_count = 0;
   double max_count = 0;
   for (const RecordStream& stream : streams) {
-    total_count += static_cast<double>(stream.get_record_count());
-    max_count = std::max(max_count, static_cast<double>(stream.get_record_count()));
+    total_count += static_cast<double>(stream.get_unit_count());
+    max_count = std::max(max_count, static_cast<double>(stream.get_unit_count()));
   }
   if (max_count < kMinDominantFraction * total_count) {
     return merge_single_records(layout, streams, consume);
   }
   ChunkAssembler output(consume);
   return StreamMerger(layout, streams).merge_into(output);
+}
+
+Status merge_row_streams(std::span<RecordStream> streams, const RecordConsumer& consume) {
+  std::vector<RecordChunk> chunks;
+  const std::unique_ptr<sort::RowSource> merger =
+      sort::make_row_merger(streams.size(), make_refill_function(streams, chunks));
+  ChunkAssembler output(consume);
+  std::array<sort::Row, sort::kRowsPerRead> rows;
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const size_t row_count, merger->read_rows(rows));
+    if (row_count == 0) return output.flush_records();
+    for (const sort::Row row : std::span(rows).first(row_count)) {
+      RS_RETURN_IF_ERROR(output.copy_records(row.get_record()));
+    }
+  }
+}
+
+Status copy_stream(RecordStream& stream, const RecordConsumer& consume) {
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const RecordChunk chunk, stream.read_chunk());
+    if (chunk.records.empty()) return {};
+    RS_RETURN_IF_ERROR(consume(chunk));
+  }
 }
 
 }  // namespace rangesort::output

@@ -17,4 +17,10 @@ using RecordConsumer = std::function<Status(const RecordChunk& chunk)>;
 Status merge_streams(const sort::RecordLayout& layout, std::span<RecordStream> streams,
                      const RecordConsumer& consume);
 
+// As above, for streams of rows. `consume` gets their records.
+Status merge_row_streams(std::span<RecordStream> streams, const RecordConsumer& consume);
+
+// Passes on the chunks of one stream.
+Status copy_stream(RecordStream& stream, const RecordConsumer& consume);
+
 }  // namespace rangesort::output

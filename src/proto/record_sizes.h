@@ -22,6 +22,14 @@ inline void set_record_format(const RecordFormat& format, JobRequest& request) {
   if (format.has_text_format()) *request.mutable_text_format() = format.text_format();
 }
 
+// Returns the number of accepted records of an InputFile or a SourceFile that has been read.
+// `format` is a RecordFormat or a JobRequest.
+template <typename File, typename Format>
+uint64_t count_file_records(const File& file, const Format& format) {
+  return format.has_text_format() ? file.digest().record_count()
+                                  : file.size_bytes() / format.record_size();
+}
+
 // Returns the size of the records of a RunSummary or a RangeFile, before any compression. Releases
 // up to 1.3 logged only the count, and had only records of fixed width.
 template <typename Summary>

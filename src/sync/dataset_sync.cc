@@ -360,7 +360,12 @@ Result<SyncResult> sync_dataset(const SyncOptions& options, const ClusterOptions
   job.input_urls = {options.root_url};
   job.input_list_file.clear();
   job.output_url = options.root_url;
-  RS_RETURN_IF_ERROR(client::make_job_request(job).status());
+  RS_ASSIGN_OR_RETURN(const proto::JobRequest request, client::make_job_request(job));
+  if (request.has_text_format()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "a dataset has only records of fixed width, so --key needs offsets, such as "
+                      "parcel_id=0:20; sort text formats with `sort` or `submit`");
+  }
   return DatasetSync(options, cluster_options, stop).sync_dataset();
 }
 

@@ -37,6 +37,9 @@ class CsvScanner {
   // The others require that the record has ended without a defect.
 
   size_t get_field_count() const { return state_.field_count; }
+  uint32_t get_field_offset(size_t index) const {
+    return index == 0 ? 0 : field_ends_[index - 1] + 1;
+  }
   bool is_blank_line(std::string_view record) const {
     return state_.field_count == 1 && is_blank(record);
   }
@@ -67,9 +70,6 @@ class CsvScanner {
 
   void end_field(State& state, uint32_t end_offset);
   void record_error(State& state, Error error, uint32_t end_offset);
-  uint32_t get_field_offset(size_t index) const {
-    return index == 0 ? 0 : field_ends_[index - 1] + 1;
-  }
 
   const char delimiter_;
   State state_;

@@ -177,13 +177,17 @@ std::string format_field_name(const KeyField& field, KeyNaming naming) {
   return name;
 }
 
+std::string_view get_type_name(sort::ValueType type) {
+  return kTypeNames[static_cast<size_t>(type)];
+}
+
 std::string format_key_specification(std::span<const KeyField> fields, KeyNaming naming) {
   std::string specification;
   for (const KeyField& field : fields) {
-    specification += fmt::format(
-        "{}{}:{}{}{}", specification.empty() ? "" : ",", format_field_name(field, naming),
-        kTypeNames[static_cast<size_t>(field.order.type)], field.order.descending ? ":desc" : "",
-        field.order.nulls_first ? ":nulls-first" : "");
+    specification += fmt::format("{}{}:{}{}{}", specification.empty() ? "" : ",",
+                                 format_field_name(field, naming), get_type_name(field.order.type),
+                                 field.order.descending ? ":desc" : "",
+                                 field.order.nulls_first ? ":nulls-first" : "");
   }
   return specification;
 }

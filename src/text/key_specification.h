@@ -39,6 +39,8 @@ Result<std::vector<KeyField>> parse_key_specification(std::string_view specifica
 // Returns the canonical form, which parses to `fields`. It is equal for all spellings of a key.
 std::string format_key_specification(std::span<const KeyField> fields, KeyNaming naming);
 
+std::string_view get_type_name(sort::ValueType type);
+
 // Returns the canonical NAME of `field`.
 std::string format_field_name(const KeyField& field, KeyNaming naming);
 

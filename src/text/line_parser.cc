@@ -65,11 +65,7 @@ class LineFieldParser final : public RecordParser {
 }  // namespace
 
 std::unique_ptr<RecordParser> make_line_parser(const TextFormat& format) {
-  const KeyField& field = format.key.front();
-  if (format.key.size() == 1 && field.position == 0 && field.order.type == sort::ValueType::kText &&
-      !field.order.descending && format.null_text.empty()) {
-    return std::make_unique<WholeLineParser>();
-  }
+  if (format.has_line_key()) return std::make_unique<WholeLineParser>();
   return std::make_unique<LineFieldParser>(format);
 }
 

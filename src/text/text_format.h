@@ -65,6 +65,13 @@ struct TextFormat {
   TextOptions get_canonical_options() const;
 
   bool has_quoted_fields() const { return kind == FormatKind::kCsv || kind == FormatKind::kTsv; }
+  // Such a key is the line itself, without LF, and is not encoded as in sort/typed_key.h.
+  bool has_line_key() const {
+    const KeyField& field = key.front();
+    return kind == FormatKind::kLines && key.size() == 1 && field.position == 0 &&
+           field.order.type == sort::ValueType::kText && !field.order.descending &&
+           null_text.empty();
+  }
   KeyNaming get_key_naming() const;
   size_t get_max_terminated_bytes() const { return max_record_bytes + 2; }
 

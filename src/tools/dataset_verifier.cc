@@ -20,6 +20,7 @@ void add_report(const VerifyReport& part, VerifyReport& report) {
   report.size_bytes += part.size_bytes;
   report.checksum += part.checksum;
   report.crc_sum += part.crc_sum;
+  report.is_text |= part.is_text;
   report.input_file_count += part.input_file_count;
   report.absent_file_count += part.absent_file_count;
   report.input_record_count += part.input_record_count;
@@ -66,7 +67,7 @@ Status add_recorded_contents(const dataset::Log& log, VerifiedInput& input) {
 // An omitted file has no digest, and may have been archived with the input, so its name identifies
 // it.
 Status list_input(const dataset::OutputSelection& selection, const VerifyOptions& options,
-                  const proto::Partition& first_partition, uint32_t record_size,
+                  const proto::Partition& first_partition, const proto::RecordFormat& format,
                   VerifiedInput& input, VerifyReport& report) {
   std::set<std::string> pending_names;
   for (const proto::Partition& partition : selection.get_log().get_snapshot().partitions()) {
@@ -80,7 +81,7 @@ Status list_input(const dataset::OutputSelection& selection, const VerifyOptions
   input_options.set_duplicate_files(proto::DUPLICATES_KEEP);
   input_options.set_max_bad_file_count(UINT32_MAX);
   RS_ASSIGN_OR_RETURN(const input::InputListing listing,
-                      list_verified_files(options, record_size, std::move(input_options), report));
+                      list_verified_files(options, format, std::move(input_options), report));
   for (const proto::BadFile& file : listing.provenance.bad_files()) {
     if (pending_names.contains(storage::get_base_name(file.url()))) continue;
     report.problems.push_back(file.message());
@@ -135,9 +136,9 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
   if (!has_named_input || !last_manifest) return report;
   RS_RETURN_IF_ERROR(record_problem(add_recorded_contents(selection.get_log(), input), report));
   RS_RETURN_IF_ERROR(list_input(selection, options, *outputs[0].partition,
-                                last_manifest->record_size, input, report));
+                                output::make_record_format(*last_manifest), input, report));
   RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries,
-                      scan_files(*last_manifest, {}, input.files, run_tasks));
+                      scan_files(*last_manifest, {}, {}, input.files, run_tasks));
   check_input(input, summaries, options.output_url, report);
   return report;
 }

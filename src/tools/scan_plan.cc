@@ -1,6 +1,8 @@
 #include "tools/scan_plan.h"
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 #include "base/sizes.h"
 #include "proto/input_file.h"
@@ -15,14 +17,34 @@ constexpr uint64_t kMinTaskBytes = 16 * kMiB;
 constexpr uint64_t kTargetTaskCount = 8192;
 constexpr int kMaxExtentsPerTask = 256;
 
+// Sets the corruption of `total` unless the records of `next` follow its own.
+void check_continuation(const proto::Extent& extent, const proto::ScanSummary& next, bool is_range,
+                        proto::ScanSummary& total) {
+  if (extent.offset_bytes() == 0) total.set_start_offset(next.start_offset());
+  const bool is_continued = extent.offset_bytes() == 0 || next.start_offset() == total.end_offset();
+  if (total.corruption().empty() &&
+      (!is_continued || (is_range && next.first_record_index() != total.record_count()))) {
+    total.set_corruption(fmt::format("file={}: its block index is wrong at offset_bytes={}",
+                                     extent.file().url(), extent.offset_bytes()));
+  }
+  total.set_end_offset(next.end_offset());
+}
+
 // Adds the summary of the next extent of a file to that of its earlier extents.
-void append_summary(const proto::Extent& extent, const proto::ScanSummary& next,
-                    proto::ScanSummary& total) {
+void append_summary(const proto::ScanTask& task, const proto::Extent& extent,
+                    const proto::ScanSummary& next, proto::ScanSummary& total) {
   if (total.corruption().empty()) total.set_corruption(next.corruption());
+  if (task.has_text_format()) {
+    check_continuation(extent, next, /*is_range=*/task.block_indexes_size() > 0, total);
+    total.set_rejected_count(total.rejected_count() + next.rejected_count());
+    total.set_rejected_checksum(total.rejected_checksum() + next.rejected_checksum());
+    total.set_identity_checksum(total.identity_checksum() + next.identity_checksum());
+    if (next.record_count() == 0) return;
+  }
   if (total.record_count() == 0) total.set_first_key(next.first_key());
   if (!total.has_first_inversion_offset_bytes()) {
     if (total.last_key() > next.first_key()) {
-      total.set_first_inversion_offset_bytes(extent.offset_bytes());
+      total.set_first_inversion_offset_bytes(std::max(extent.offset_bytes(), next.start_offset()));
     } else if (next.has_first_inversion_offset_bytes()) {
       total.set_first_inversion_offset_bytes(next.first_inversion_offset_bytes());
     }
@@ -43,40 +65,16 @@ uint64_t get_work_bytes(const proto::InputFile& file) {
 // Packs files into scan tasks, and combines the results into one summary for each file.
 class ScanPlan {
  public:
-  ScanPlan(uint32_t record_size, uint64_t total_bytes)
-      : record_size_(record_size),
-        task_bytes_(storage::get_read_size(std::max(kMinTaskBytes, total_bytes / kTargetTaskCount),
-                                           record_size)) {}
+  ScanPlan(proto::RecordFormat format, uint64_t task_bytes)
+      : format_(std::move(format)),
+        task_bytes_(storage::get_read_size(task_bytes, format_.record_size())) {}
 
-  // `block_bytes` is 0 for files without block checksums.
-  void add_files(const std::vector<OptionalFile>& files, const std::string& key,
-                 uint64_t block_bytes) {
-    const uint64_t unit_bytes = std::max<uint64_t>(block_bytes, record_size_);
-    uint64_t free_bytes = 0;
-    for (const OptionalFile& file : files) {
-      const uint64_t file_bytes = file ? get_work_bytes(*file) : 0;
-      for (uint64_t offset = 0; offset < file_bytes;) {
-        if (free_bytes == 0 || tasks_.back().scan().extents_size() == kMaxExtentsPerTask) {
-          proto::ScanTask& task = *tasks_.emplace_back().mutable_scan();
-          task.set_key(key);
-          task.set_record_size(record_size_);
-          task.set_block_bytes(block_bytes);
-          free_bytes = task_bytes_;
-        }
-        // A compressed or hashed file has one reader. Only a range has a size that it must rely on.
-        const bool is_compressed = proto::is_compressed(*file);
-        const uint64_t size_bytes =
-            is_compressed || !file->expected_hashes().empty()
-                ? file_bytes
-                : std::min(round_up(free_bytes, unit_bytes), file_bytes - offset);
-        *tasks_.back().mutable_scan()->add_extents() =
-            storage::make_extent(*file, offset, is_compressed && block_bytes == 0 ? 0 : size_bytes);
-        file_indexes_.push_back(file_count_);
-        offset += size_bytes;
-        free_bytes -= std::min(free_bytes, size_bytes);
-      }
-      ++file_count_;
-    }
+  void add_ranges(const std::vector<OptionalFile>& files, uint64_t block_bytes,
+                  std::span<const proto::BlockIndex> block_indexes) {
+    add_files(files, format_.key(), block_bytes, block_indexes);
+  }
+  void add_inputs(const std::vector<OptionalFile>& files) {
+    add_files(files, format_.has_text_format() ? format_.key() : "", 0, {});
   }
 
   // Returns the summaries in the order in which the files were added.
@@ -92,35 +90,100 @@ class ScanPlan {
                           task_index);
       }
       for (int index = 0; index < extents.size(); ++index) {
-        append_summary(extents[index], results[task_index].scans(index), summaries[*file_index++]);
+        append_summary(tasks_[task_index].scan(), extents[index], results[task_index].scans(index),
+                       summaries[*file_index++]);
       }
     }
     return summaries;
   }
 
  private:
-  uint32_t record_size_;
+  // `block_bytes` is 0 for files without block checksums.
+  void add_files(const std::vector<OptionalFile>& files, const std::string& key,
+                 uint64_t block_bytes, std::span<const proto::BlockIndex> block_indexes) {
+    const uint64_t unit_bytes = std::max<uint64_t>(block_bytes, format_.record_size());
+    uint64_t free_bytes = 0;
+    for (const OptionalFile& file : files) {
+      const uint64_t file_bytes = file ? get_work_bytes(*file) : 0;
+      for (uint64_t offset = 0; offset < file_bytes;) {
+        if (free_bytes == 0 || tasks_.back().scan().extents_size() == kMaxExtentsPerTask) {
+          proto::ScanTask& task = *tasks_.emplace_back().mutable_scan();
+          task.set_key(key);
+          task.set_record_size(format_.record_size());
+          if (format_.has_text_format()) *task.mutable_text_format() = format_.text_format();
+          task.set_block_bytes(block_bytes);
+          free_bytes = task_bytes_;
+        }
+        // A compressed or hashed file has one reader, unless it has a block index. Only a range has
+        // a size that it must rely on.
+        const bool is_compressed = proto::is_compressed(*file) && block_indexes.empty();
+        const uint64_t size_bytes =
+            is_compressed || !file->expected_hashes().empty()
+                ? file_bytes
+                : std::min(round_up(free_bytes, unit_bytes), file_bytes - offset);
+        *tasks_.back().mutable_scan()->add_extents() =
+            storage::make_extent(*file, offset, is_compressed && block_bytes == 0 ? 0 : size_bytes);
+        if (!block_indexes.empty()) {
+          *tasks_.back().mutable_scan()->add_block_indexes() = block_indexes[&file - files.data()];
+        }
+        file_indexes_.push_back(file_count_);
+        offset += size_bytes;
+        free_bytes -= std::min(free_bytes, size_bytes);
+      }
+      ++file_count_;
+    }
+  }
+
+  proto::RecordFormat format_;
   uint64_t task_bytes_;
   std::vector<proto::Task> tasks_;
   std::vector<size_t> file_indexes_;  // For each extent.
   size_t file_count_ = 0;
 };
 
+// The start of each part of a text input is a guess. Only a read from the file's start tells a
+// wrong guess from a malformed file, and knows the line numbers.
+Status scan_failed_files_whole(const proto::RecordFormat& format,
+                               const std::vector<OptionalFile>& files,
+                               std::span<proto::ScanSummary> summaries,
+                               const TaskRunner& run_tasks) {
+  ScanPlan plan(format, INT64_MAX);
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const OptionalFile& file = files[index];
+    if (!file || proto::is_compressed(*file) || summaries[index].corruption().empty()) continue;
+    plan.add_inputs({file});
+    indexes.push_back(index);
+  }
+  RS_ASSIGN_OR_RETURN(std::vector<proto::ScanSummary> repeated, plan.run_scans(run_tasks));
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    summaries[indexes[index]] = std::move(repeated[index]);
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<std::vector<proto::ScanSummary>> scan_files(const output::Manifest& manifest,
-                                                   const std::vector<OptionalFile>& range_files,
-                                                   const std::vector<OptionalFile>& input_files,
-                                                   const TaskRunner& run_tasks) {
+Result<std::vector<proto::ScanSummary>> scan_files(
+    const output::Manifest& manifest, const std::vector<OptionalFile>& range_files,
+    const std::vector<proto::BlockIndex>& block_indexes,
+    const std::vector<OptionalFile>& input_files, const TaskRunner& run_tasks) {
   uint64_t total_bytes = 0;
   for (const auto* files : {&range_files, &input_files}) {
     for (const OptionalFile& file : *files) total_bytes += file ? get_work_bytes(*file) : 0;
   }
-  ScanPlan plan(manifest.record_size, total_bytes);
-  plan.add_files(range_files, manifest.key,
-                 uint64_t{manifest.block_record_count} * manifest.record_size);
-  plan.add_files(input_files, "", 0);
-  return plan.run_scans(run_tasks);
+  const proto::RecordFormat format = output::make_record_format(manifest);
+  const uint64_t task_bytes = std::max(kMinTaskBytes, total_bytes / kTargetTaskCount);
+  ScanPlan plan(format, task_bytes);
+  plan.add_ranges(range_files, uint64_t{manifest.block_record_count} * manifest.record_size,
+                  block_indexes);
+  plan.add_inputs(input_files);
+  RS_ASSIGN_OR_RETURN(std::vector<proto::ScanSummary> summaries, plan.run_scans(run_tasks));
+  if (manifest.text) {
+    RS_RETURN_IF_ERROR(scan_failed_files_whole(
+        format, input_files, std::span(summaries).subspan(range_files.size()), run_tasks));
+  }
+  return summaries;
 }
 
 }  // namespace rangesort::tools

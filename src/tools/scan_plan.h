@@ -13,9 +13,10 @@ namespace rangesort::tools {
 using OptionalFile = std::optional<proto::InputFile>;
 
 // Returns one summary for each of `range_files`, and then one for each of `input_files`.
-Result<std::vector<proto::ScanSummary>> scan_files(const output::Manifest& manifest,
-                                                   const std::vector<OptionalFile>& range_files,
-                                                   const std::vector<OptionalFile>& input_files,
-                                                   const TaskRunner& run_tasks);
+// `block_indexes` has one element for each range file of text.
+Result<std::vector<proto::ScanSummary>> scan_files(
+    const output::Manifest& manifest, const std::vector<OptionalFile>& range_files,
+    const std::vector<proto::BlockIndex>& block_indexes,
+    const std::vector<OptionalFile>& input_files, const TaskRunner& run_tasks);
 
 }  // namespace rangesort::tools

@@ -10,6 +10,7 @@
 #include "output/frame_reader.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
+#include "tools/text_scan.h"
 
 namespace rangesort::tools {
 namespace {
@@ -140,6 +141,7 @@ void set_crc_sum(sort::CrcSum sum, proto::ScanSummary& summary) {
 Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffer,
                          const input::DecompressionMemory& memory, proto::TaskResult& result,
                          const ProgressCallback& on_progress) {
+  if (task.has_text_format()) return scan_text(task, buffer, memory, result, on_progress);
   RS_RETURN_IF_ERROR(check_whole_records(task));
   std::optional<sort::RecordLayout> layout;
   if (!task.key().empty()) {

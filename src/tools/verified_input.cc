@@ -13,6 +13,7 @@
 #include "output/input_list.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
@@ -157,6 +158,11 @@ Status take_listed_files(const output::InputList& list, uint32_t record_size,
   return {};
 }
 
+// Equal for copies of a file. `content` is a ContentDigest or a ScanSummary.
+uint64_t get_identity_checksum(const auto& content) {
+  return content.identity_checksum() != 0 ? content.identity_checksum() : content.checksum();
+}
+
 // Returns for each file whether it is recorded for another output, or as omitted.
 std::vector<bool> find_recorded_files(const VerifiedInput& input,
                                       std::span<const proto::ScanSummary> summaries) {
@@ -192,7 +198,8 @@ std::vector<bool> find_skipped_files(const VerifiedInput& input,
       const proto::ScanSummary& summary = summaries[index];
       if (is_skipped[index] || !input.files[index] || get_kind(*input.files[index]) != kind)
         continue;
-      const bool is_new = contents.emplace(summary.record_count(), summary.checksum()).second;
+      const bool is_new =
+          contents.emplace(summary.record_count(), get_identity_checksum(summary)).second;
       is_skipped[index] =
           !is_new && is_skippable && summary.record_count() > 0 && summary.corruption().empty();
     }
@@ -230,6 +237,7 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
     return make_error(StatusCode::kDataLoss, "input file={} changed: size_bytes={}, was {}",
                       file->url(), file->size_bytes(), listed_file.size_bytes());
   }
+  if (file.ok()) file->set_sorted_output_url(listed_file.sorted_output_url());
   return file;
 }
 
@@ -251,13 +259,14 @@ Status check_superseded_inputs(const output::InputList& list, VerifyReport& repo
   return {};
 }
 
-Result<input::InputListing> list_verified_files(const VerifyOptions& options, uint32_t record_size,
+Result<input::InputListing> list_verified_files(const VerifyOptions& options,
+                                                const proto::RecordFormat& format,
                                                 proto::InputOptions input_options,
                                                 VerifyReport& report) {
   if (options.input_urls.empty()) return input::InputListing();
   proto::JobRequest request;
   request.mutable_input_urls()->Add(options.input_urls.begin(), options.input_urls.end());
-  request.set_record_size(record_size);
+  proto::set_record_format(format, request);
   request.set_allow_empty(true);
   input_options.mutable_include_patterns()->Add(options.include_patterns.begin(),
                                                 options.include_patterns.end());
@@ -299,9 +308,9 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   // A merge inherits more omitted files than it may omit. Any other bad file is a problem below.
   list->options.set_max_bad_file_count(
       std::max<uint64_t>(list->options.max_bad_file_count(), manifest.omitted_files.size()));
-  RS_ASSIGN_OR_RETURN(
-      const input::InputListing listing,
-      list_verified_files(other_options, manifest.record_size, list->options, report));
+  const proto::RecordFormat format = output::make_record_format(manifest);
+  RS_ASSIGN_OR_RETURN(const input::InputListing listing,
+                      list_verified_files(other_options, format, list->options, report));
   const std::set<std::string> omitted_urls = list_omitted_urls(manifest, options.input_urls);
   for (const proto::BadFile& file : listing.provenance.bad_files()) {
     if (!omitted_urls.contains(file.url())) report.problems.push_back(file.message());
@@ -310,8 +319,8 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
     if (!omitted_urls.contains(file.url())) input.files.emplace_back(file);
   }
   for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
-    input.inherited_contents.emplace(file.size_bytes() / manifest.record_size,
-                                     file.digest().checksum());
+    input.inherited_contents.emplace(proto::count_file_records(file, format),
+                                     get_identity_checksum(file.digest()));
   }
   return input;
 }
@@ -319,6 +328,8 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
 void check_input(const VerifiedInput& input, std::span<const proto::ScanSummary> summaries,
                  const std::string& output_url, VerifyReport& report) {
   const std::vector<bool> is_skipped = find_skipped_files(input, summaries);
+  uint64_t rejected_count = 0;
+  uint64_t rejected_checksum = 0;
   for (size_t index = 0; index < summaries.size(); ++index) {
     const proto::ScanSummary& summary = summaries[index];
     if (is_skipped[index]) continue;
@@ -326,6 +337,15 @@ void check_input(const VerifiedInput& input, std::span<const proto::ScanSummary>
     ++report.input_file_count;
     report.input_record_count += summary.record_count();
     report.input_checksum += summary.checksum();
+    rejected_count += summary.rejected_count();
+    rejected_checksum += summary.rejected_checksum();
+  }
+  if (rejected_count != report.rejected_count || rejected_checksum != report.rejected_checksum) {
+    report.problems.push_back(fmt::format(
+        "output={} has rejected_record_count={} with checksum={:016x}, but the input has "
+        "malformed_record_count={} with checksum={:016x}",
+        output_url, report.rejected_count, report.rejected_checksum, rejected_count,
+        rejected_checksum));
   }
   if (report.input_record_count != report.record_count ||
       (input.has_whole_checksum && report.input_checksum != report.checksum)) {

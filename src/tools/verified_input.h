@@ -23,7 +23,7 @@ struct VerifiedInput {
   bool skips_duplicates = false;   // A file with the content of another one does not count.
   // The URLs that the job skipped as copies, and did not sort.
   std::set<std::string> copy_urls;
-  // The record count and the checksum of each source of the earlier outputs among `files`.
+  // The record count and the identity checksum of each source of the earlier outputs among `files`.
   std::set<std::pair<uint64_t, uint64_t>> inherited_contents;
   // One file counts for each of the output's sources. A further one does not if it is one of these:
   std::multiset<uint64_t> source_checksums;
@@ -46,7 +46,8 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
 Status check_superseded_inputs(const output::InputList& list, VerifyReport& report);
 
 // Lists `options.input_urls` as a job with `input_options` would. Refuses the output's own files.
-Result<input::InputListing> list_verified_files(const VerifyOptions& options, uint32_t record_size,
+Result<input::InputListing> list_verified_files(const VerifyOptions& options,
+                                                const proto::RecordFormat& format,
                                                 proto::InputOptions input_options,
                                                 VerifyReport& report);
 

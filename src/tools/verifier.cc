@@ -10,11 +10,13 @@
 #include "base/parallel.h"
 #include "base/s3_url.h"
 #include "input/file_names.h"
-#include "output/block_checksums.h"
+#include "output/block_index.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
+#include "output/rejected_records.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 #include "tools/scan_plan.h"
@@ -60,6 +62,7 @@ Result<std::vector<OptionalFile>> pin_files(
                            !proto::is_compressed(expected_files[index]) &&
                            listed->second.size_bytes == expected_files[index].size_bytes();
     results[index] = is_listed ? storage::make_input_file(listed->second) : pin_one_file(index);
+    if (is_listed) results[index]->set_sorted_output_url(expected_files[index].sorted_output_url());
     return keep_outage(results[index].status());
   }));
   std::vector<OptionalFile> files(file_count);
@@ -87,13 +90,14 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
                        absl::IsNotFound(storage::pin_file(listed_file.url()).status());
     return is_absent[index] ? proto::InputFile() : file;
   };
+  const proto::RecordFormat format = output::make_record_format(manifest);
   VerifiedInput input;
   RS_ASSIGN_OR_RETURN(input.files, pin_files(listed_files->files, pin_input, report));
   for (size_t index = 0; index < is_absent.size(); ++index) {
     if (!is_absent[index]) continue;
     const proto::InputFile& file = listed_files->files[index];
     ++report.absent_file_count;
-    report.input_record_count += file.size_bytes() / manifest.record_size;
+    report.input_record_count += proto::count_file_records(file, format);
     report.input_checksum += file.digest().checksum();
     input.has_whole_checksum &= file.has_digest() || file.size_bytes() == 0;
   }
@@ -121,10 +125,11 @@ Status check_unlisted_files(const std::string& output_url, const output::Manifes
   return absl::OkStatus();
 }
 
-// `locations` are those of `ranges`, which are all the ranges of `file`.
-Status check_checksum_file(const std::string& output_url, const output::ChecksumFile& file,
-                           std::span<const output::ManifestRange> ranges,
-                           std::span<const output::ChecksumLocation> locations) {
+// `locations` are those of `ranges`, which are all the ranges of `file`. Returns the pinned file.
+Result<proto::InputFile> check_checksum_file(const std::string& output_url,
+                                             const output::ChecksumFile& file, bool has_block_index,
+                                             std::span<const output::ManifestRange> ranges,
+                                             std::span<const output::ChecksumLocation> locations) {
   RS_ASSIGN_OR_RETURN(const proto::InputFile pinned,
                       output::pin_listed_file(output_url, file.path, file.size_bytes));
   std::string content(file.size_bytes, '\0');
@@ -133,32 +138,49 @@ Status check_checksum_file(const std::string& output_url, const output::Checksum
   for (size_t index = 0; index < ranges.size(); ++index) {
     const std::string_view checksums = std::string_view(content).substr(
         locations[index].offset_bytes, locations[index].size_bytes);
-    if (!output::matches_block_digest(checksums, ranges[index].block_digest)) {
+    if (!output::matches_block_digest(
+            has_block_index ? output::extract_block_checksums(checksums) : checksums,
+            ranges[index].block_digest)) {
       return make_error(StatusCode::kDataLoss,
                         "file={}: the block checksums of path={} are corrupt", pinned.url(),
                         ranges[index].path);
     }
   }
-  return absl::OkStatus();
+  return pinned;
 }
 
-Status check_checksum_files(const std::string& output_url, const output::Manifest& manifest,
-                            VerifyReport& report) {
+// Returns the block index of each range of text. If its checksum file has a problem, a range cannot
+// be decoded, and is removed from `range_files`.
+Result<std::vector<proto::BlockIndex>> check_checksum_files(const std::string& output_url,
+                                                            const output::Manifest& manifest,
+                                                            std::vector<OptionalFile>& range_files,
+                                                            VerifyReport& report) {
   const std::vector<output::ChecksumLocation> locations = output::locate_block_checksums(manifest);
-  std::vector<Status> statuses(manifest.checksum_files.size());
-  RS_RETURN_IF_ERROR(
-      run_in_parallel(statuses.size(), kStorageConcurrency, [&](size_t index, size_t) {
-        const output::ChecksumFile& file = manifest.checksum_files[index];
-        const size_t range_index =
-            std::ranges::lower_bound(locations, index, {}, &output::ChecksumLocation::file_index) -
-            locations.begin();
-        statuses[index] = check_checksum_file(
-            output_url, file, std::span(manifest.ranges).subspan(range_index, file.range_count),
-            std::span(locations).subspan(range_index, file.range_count));
-        return keep_outage(statuses[index]);
-      }));
-  for (const Status& status : statuses) RS_RETURN_IF_ERROR(record_problem(status, report));
-  return absl::OkStatus();
+  std::vector<Result<proto::InputFile>> files(manifest.checksum_files.size());
+  RS_RETURN_IF_ERROR(run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    const output::ChecksumFile& file = manifest.checksum_files[index];
+    const size_t range_index =
+        std::ranges::lower_bound(locations, index, {}, &output::ChecksumLocation::file_index) -
+        locations.begin();
+    files[index] =
+        check_checksum_file(output_url, file, manifest.text.has_value(),
+                            std::span(manifest.ranges).subspan(range_index, file.range_count),
+                            std::span(locations).subspan(range_index, file.range_count));
+    return keep_outage(files[index].status());
+  }));
+  for (const auto& file : files) RS_RETURN_IF_ERROR(record_problem(file.status(), report));
+  std::vector<proto::BlockIndex> block_indexes(manifest.text ? locations.size() : 0);
+  for (size_t index = 0; index < block_indexes.size(); ++index) {
+    const Result<proto::InputFile>& file = files[locations[index].file_index];
+    if (!file.ok()) {
+      range_files[index].reset();
+      continue;
+    }
+    *block_indexes[index].mutable_checksum_file() = *file;
+    block_indexes[index].set_offset_bytes(locations[index].offset_bytes);
+    block_indexes[index].set_block_digest(manifest.ranges[index].block_digest);
+  }
+  return block_indexes;
 }
 
 // Release 1.0 sorted an output together with a file that it already held.
@@ -174,11 +196,20 @@ Status check_sources(const std::string& output_url, const output::Manifest& mani
 
 // validate_manifest has checked the order of the ranges and continues_previous against the
 // manifest's keys, so they hold for the files if each file has those keys.
-void check_range(const output::ManifestRange& range, const std::string& url,
-                 const proto::ScanSummary& summary, VerifyReport& report) {
+void check_range(const output::Manifest& manifest, const output::ManifestRange& range,
+                 const std::string& url, const proto::ScanSummary& summary, VerifyReport& report) {
   if (const Status status = output::check_range_checksum(range, url, summary.checksum());
       !status.ok()) {
     report.problems.push_back(get_message(status));
+  } else if (manifest.text) {
+    if (summary.record_count() != range.record_count ||
+        summary.start_offset() != manifest.text->header.size() ||
+        summary.end_offset() != range.content_bytes) {
+      report.problems.push_back(fmt::format(
+          "file={}: it has record_count={} from offset_bytes={} to offset_bytes={}, which "
+          "contradicts the manifest",
+          url, summary.record_count(), summary.start_offset(), summary.end_offset()));
+    }
   } else if (summary.block_digest() != range.block_digest) {
     report.problems.push_back(
         fmt::format("file={}: block_digest={:016x} differs from the manifest's "
@@ -197,7 +228,13 @@ void check_range(const output::ManifestRange& range, const std::string& url,
 
 void check_output(const output::Manifest& manifest, const std::vector<OptionalFile>& files,
                   std::span<const proto::ScanSummary> summaries, VerifyReport& report) {
+  uint64_t max_bytes = 0;
+  uint64_t total_bytes = 0;
   for (size_t index = 0; index < files.size(); ++index) {
+    const output::ManifestRange& range = manifest.ranges[index];
+    const uint64_t size_bytes = manifest.count_units(range) * manifest.record_size -
+                                (manifest.text ? manifest.text->header.size() : 0);
+    total_bytes += size_bytes;
     const OptionalFile& file = files[index];
     if (!file) continue;
     const proto::ScanSummary& summary = summaries[index];
@@ -205,15 +242,15 @@ void check_output(const output::Manifest& manifest, const std::vector<OptionalFi
       report.problems.push_back(summary.corruption());
       continue;
     }
-    check_range(manifest.ranges[index], file->url(), summary, report);
+    check_range(manifest, range, file->url(), summary, report);
     report.record_count += summary.record_count();
     report.checksum += summary.checksum();
     report.crc_sum += get_crc_sum(summary);
-    report.max_range_to_mean_ratio =
-        std::max(report.max_range_to_mean_ratio, static_cast<double>(summary.record_count()) *
-                                                     files.size() / manifest.record_count);
+    report.size_bytes += size_bytes;
+    max_bytes = std::max(max_bytes, size_bytes);
   }
-  report.size_bytes = report.record_count * manifest.record_size;
+  if (max_bytes == 0) return;
+  report.max_range_to_mean_ratio = static_cast<double>(max_bytes) * files.size() / total_bytes;
 }
 
 }  // namespace
@@ -228,6 +265,9 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   RS_RETURN_IF_ERROR(manifest.status());
   report.job_id = manifest->job_id;
   report.range_count = manifest->ranges.size();
+  report.is_text = manifest->text.has_value();
+  report.rejected_count = manifest->rejected.record_count;
+  report.rejected_checksum = manifest->rejected.checksum;
   report.warnings = output::get_manifest_warnings(options.output_url, *manifest);
   report.late_files = manifest->late_files;
   report.changed_files = manifest->changed_files;
@@ -249,10 +289,13 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   RS_ASSIGN_OR_RETURN(const VerifiedInput input, pin_inputs(options, *manifest, report));
   RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
-  RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
+  RS_RETURN_IF_ERROR(
+      record_problem(output::check_rejected_file(options.output_url, manifest->rejected), report));
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::BlockIndex> block_indexes,
+                      check_checksum_files(options.output_url, *manifest, range_files, report));
 
   RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries,
-                      scan_files(*manifest, range_files, input.files, run_tasks));
+                      scan_files(*manifest, range_files, block_indexes, input.files, run_tasks));
   check_output(*manifest, range_files, summaries, report);
   if (!options.is_output_only) {
     check_input(input, std::span(summaries).subspan(range_files.size()), options.output_url,

@@ -33,7 +33,10 @@ struct VerifyReport {
   uint64_t record_count = 0;  // Counts and checksums are those read, not the manifest's.
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;
-  sort::CrcSum crc_sum = 0;  // The checksum that valsort computes.
+  sort::CrcSum crc_sum = 0;  // The checksum that valsort computes; not for text.
+  bool is_text = false;
+  uint64_t rejected_count = 0;  // As in the manifest.
+  uint64_t rejected_checksum = 0;
   uint64_t input_file_count = 0;
   uint64_t absent_file_count = 0;  // Of input_file_count.
   uint64_t input_record_count = 0;

@@ -18,6 +18,7 @@ namespace {
 
 // A generate task streams its data, so a larger buffer would only add page faults.
 constexpr size_t kMaxGenerateBufferBytes = 32 * kMiB;
+constexpr size_t kMaxTextScanBufferBytes = 8 * kMiB;
 
 Status list_output(const std::string& url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
@@ -90,7 +91,13 @@ Status execute_scan_task(const proto::ScanTask& task, TaskArena& arena, TaskCont
                          proto::TaskResult& result) {
   return execute_with_input_memory(task.extents(), arena, context, [&](const InputMemory& memory) {
     context.set_activity(Activity::kInputRead);
-    return tools::execute_scan_task(task, memory.records, memory.decompression, result,
+    std::span<std::byte> buffer = memory.records;
+    if (task.has_text_format()) {
+      // A large record is on the heap, which takes the place of the other pages.
+      buffer = buffer.first(std::min(buffer.size(), kMaxTextScanBufferBytes));
+      discard_pages(memory.records.subspan(buffer.size()));
+    }
+    return tools::execute_scan_task(task, buffer, memory.decompression, result,
                                     std::bind_front(&TaskContext::set_progress, &context));
   });
 }
