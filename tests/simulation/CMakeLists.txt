@@ -33,6 +33,8 @@ foreach(seed 1092 3283)
   add_test(NAME simulation/known_capacity_seed_${seed}
            COMMAND simulator --capacity-faults --seed ${seed})
 endforeach()
+# An unsealing deletes partial copies, and the job is sealed again before their maps start.
+add_test(NAME simulation/known_stream_seed_63001075 COMMAND simulator --streams --seed 63001075)
 add_test(NAME simulation/scenarios COMMAND simulator --scenario all)
 # The budget covers the ranges of one end, or one range of each, depending on the seed.
 add_test(NAME simulation/broken_link COMMAND simulator --scenario broken-link --count 10)

@@ -157,7 +157,8 @@ void ModelCoordinator::check_deletion(const scheduler::SendMessage& send) {
     if (runs == disk.runs.end() || !runs->second.contains(deletion.run_names(0))) return;
     const std::string& min_key = runs->second.at(deletion.run_names(0))->description.min_key();
     for (const proto::JobRecord& job : state_.jobs()) {
-      if (job.run_set_id() == deletion.run_set_id() && needs_key_below(job, min_key)) return;
+      if (job.run_set_id() == deletion.run_set_id() && needs_key_below(job, min_key))
+        return world_.waste.record_insufficient_copy(job.job_id(), deletion.run_names(0));
     }
   }
   world_.checker.check_deletion(deletion);

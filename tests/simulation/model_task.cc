@@ -215,7 +215,7 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   sort_stably(run->records);
   if (reader.has_ended() && !proto::is_segment(task_.map()))
     *run->description.mutable_split() = reader.get_split();
-  world_.waste.handle_stored_run(task_.attempt(), description);
+  world_.waste.handle_stored_run(description);
   worker_.get_disk().runs[run_set_->get_id()][summary.name()] = run;
   world_.losses.record_relocatable_runs(worker_.get_node());
   return {};

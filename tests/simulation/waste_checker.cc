@@ -46,16 +46,6 @@ void WasteChecker::TaskHistory::record_loss(LostRuns runs) {
   lost_runs.push_back(std::move(runs));
 }
 
-void WasteChecker::TaskHistory::record_insufficient_copies(const proto::JobRecord& job) {
-  LostRuns lost;
-  std::erase_if(min_keys, [&](const auto& entry) {
-    if (!needs_key_below(job, entry.second)) return false;
-    lost.names.insert(entry.first);
-    return true;
-  });
-  if (!lost.names.empty()) record_loss(std::move(lost));
-}
-
 void WasteChecker::TaskHistory::match_lost_runs(const proto::Task& task,
                                                 const proto::MappedSplit& result) {
   const proto::MapTask& map = task.map();
@@ -138,7 +128,8 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   world_.checker.check_condition(
       !needs_key_below(record, task.map().min_key()),
       "a map omits records of an unaccepted range:", attempt.attempt_id());
-  history.record_insufficient_copies(record);
+  if (!history.deleted_partial_names.empty())
+    history.record_loss({std::exchange(history.deleted_partial_names, {})});
   if (history.attempt_count > history.loss_count || proto::is_segment(task.map()))
     world_.losses.handle_repeated_assignment();
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
@@ -314,10 +305,12 @@ void WasteChecker::handle_result(Node node, const proto::TaskResult& result) {
   }
 }
 
-void WasteChecker::handle_stored_run(const proto::Attempt& attempt, const proto::StoredRun& run) {
+void WasteChecker::handle_stored_run(const proto::StoredRun& run) {
   split_ids_[run.name()] = run.split_id();
-  jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, run.split_id()}].min_keys[run.name()] =
-      run.min_key();
+}
+
+void WasteChecker::record_insufficient_copy(const std::string& job_id, uint64_t name) {
+  jobs_[job_id].tasks[{proto::MAP_TASK, split_ids_.at(name)}].deleted_partial_names.insert(name);
 }
 
 void WasteChecker::record_run_losses(uint64_t run_set_id, const std::vector<uint64_t>& names) {

@@ -47,7 +47,9 @@ class WasteChecker {
 
   void handle_result(Node node, const proto::TaskResult& result);
   void handle_session_end(Node node) { ++session_end_counts_[node]; }
-  void handle_stored_run(const proto::Attempt& attempt, const proto::StoredRun& run);
+  void handle_stored_run(const proto::StoredRun& run);
+  // A partial copy is deleted, because it lacks needed records. Those of a split are one loss.
+  void record_insufficient_copy(const std::string& job_id, uint64_t name);
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
   // For each split, that is one attempt of it, or one of each segment with any of these runs.
@@ -90,14 +92,12 @@ class WasteChecker {
     bool is_last_attempt_lost = false;
     bool is_last_attempt_segment = false;
     std::vector<LostRuns> lost_runs;
-    std::map<uint64_t, std::string> min_keys;      // By name, of the last copy.
+    std::set<uint64_t> deleted_partial_names;      // Since its last assignment.
     std::set<std::string> unfinished_segment_ids;  // Of attempts.
 
     uint64_t count_optional_attempts() const;
     uint64_t get_optional_bytes() const;
     void record_loss(LostRuns runs);
-    // A partial copy is lost once `job` needs a record that it omits.
-    void record_insufficient_copies(const proto::JobRecord& job);
     // Adds to loss_count if `task` continues a recovery whose first segment has used the loss.
     void match_lost_runs(const proto::Task& task, const proto::MappedSplit& result);
     // Counts as a loss, unless the last attempt is lost already.
