@@ -90,3 +90,9 @@ justifies one attempt of the split, or one of each segment with a lost run. A ma
 of a partial copy, and the deletion of a sufficient one are violations. Ordinary seeds run only about 0.2 segments each,
 so `--streams` was added, with 1.4. Its first failure was the checker's own: it charged a required whole map to the
 budget after a failed segment.
+
+With g++, 4,400 unused seeds, 2,400 of them with `--streams`, had three failures and no wrong output. In 63001075 the
+checker missed the deletion of partial copies by a brief unsealing; it now counts them when they are deleted, and 2,000
+more stream seeds passed. The other two run no segment and store no partial copy, and are not fixed. In stream seed
+63001205, two backups of underestimated streams and two of reduces exceed the budget, as in bug 118. In 63100248, a file
+vanishes while a repeated command compares it, and the checker does not expect the refusal.
