@@ -201,8 +201,11 @@ class Exchange {
     connection_.stream.set_timeout(timeout);
     Result<HttpClientResponse> response = read_response();
     stop_callback_.reset();
-    if (response.ok() ? response->status_code >= 500 : absl::IsUnavailable(response.status())) {
+    if (absl::IsUnavailable(response.status())) {
       pool_.record_failure(connection_.peer);
+    } else if (response.ok() && response->status_code >= 500) {
+      // The server answers, so its other connections cause no stall.
+      pool_.demote_peer(connection_.peer);
     } else if (response.ok() && reader_.is_stream_reusable() &&
                (response->is_success() || (request_.body.empty() && !request_.stream_body))) {
       pool_.add_idle_connection(std::move(connection_));

@@ -1,8 +1,10 @@
 """Jobs whose input, output and state are on MinIO, behind a proxy that injects bad replies."""
 
+import contextlib
 import io
 import itertools
 import re
+import select
 
 import pytest
 
@@ -192,6 +194,36 @@ def test_chunked_replies_reuse_connections(cluster, proxy, job):
     run_to_success(cluster, job)
     assert rule.match_count > 0
     assert proxy.connection_count < proxy.request_count / 2
+
+
+def test_throttled_request_leaves_idle_connections_open(cluster, minio_server, storage):
+    connections, open_counts = set(), []
+
+    def record_connection(request):
+        connections.add(request.connection)
+        request.forward_request()
+
+    def is_open(connection):
+        """A closed connection is readable, and then closed by the proxy."""
+        with contextlib.suppress(OSError, ValueError):
+            return not select.select([connection], [], [], 0)[0]
+        return False
+
+    def count_open_connections(request):
+        open_counts.append(sum(map(is_open, connections - {request.connection})))
+        request.forward_request()
+
+    cluster.start_coordinator()
+    job = create_job(storage, make_records(1000), "--ranges", 1, file_count=64)
+    job_id = cluster.submit_job(job)
+    proxy = insert_s3_proxy(cluster, minio_server)  # Only the worker uses it.
+    proxy.add_rule(READ_INPUT, itertools.repeat(record_connection))
+    proxy.add_rule(r"^PUT .*/part-[^?\s]*\.dat\s",
+                   [make_error_action(503, "SlowDown"), count_open_connections])
+    cluster.start(1)
+    cluster.wait_for_job(job_id)
+    check_output(job)
+    assert open_counts[0] > 0
 
 
 @pytest.mark.parametrize("pattern, action, expected_message", [
