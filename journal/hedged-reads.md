@@ -19,6 +19,17 @@ The delay is twice the 90th percentile of the last 128 reads, and at least 0.25 
 
 HEADs and the listings that a leader needs between two leases keep a limit of 0.5 s on the delay and on the wait for the pacer. They now count against the budget. A stall within their handshake or body is no longer hedged.
 
+## Results
+
+`bench/store_latency.py`: 4 workers of 256 MiB, with input, output and state in one MinIO behind the proxy, on a busy 32-core machine. Seconds from `submit`, in three alternating runs; each output equals the input as sorted by Python.
+
+| Build | Without the tail | With it | Ratio of medians | Map phase, medians |
+|---|---|---|---|---|
+| Before | 16.9, 16.8, 17.7 | 40.8, 32.4, 36.7 | 2.18 | 9.0 and 22.2 |
+| After | 16.9, 17.0, 17.4 | 17.2, 18.5, 17.6 | 1.03 | 9.0 and 9.4 |
+
+Hedges added 1% to the requests with the tail, and none without it. An earlier single run took 23.5 s against 17.1 s (1.37): its one write in the tail delayed the reduce phase by 4.7 s.
+
 ## Writes
 
 - The state log's conditional PUT keeps its own hedge. It is not idempotent: the second request repeats the check for absence, and a refusal needs a comparison of the content.
