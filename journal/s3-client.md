@@ -41,6 +41,10 @@ A repeated CompleteMultipartUpload can return `NoSuchUpload` after both success 
 
 After `ConditionalRequestConflict`, Amazon S3 requires a new upload. The client repeated the same completion for 30 s; it now aborts the upload and starts another, which checks the permit again.
 
+## Settings of the AWS environment
+
+An audit against botocore found settings that were ignored without a message, among them FIPS endpoints. Each setting that selects a host, a trusted authority or a signature is now honoured or refused. Those for retries, timeouts, checksums and proxies are not read: they are often set for other programs on the host, and refusing them would stop jobs that work. The host names follow Amazon's published partitions, and none was contacted.
+
 ## Mistakes
 
 - The first version crashed the coordinator: the client and the status server each defined `rangesort::HttpResponse`, and the linker kept one destructor.

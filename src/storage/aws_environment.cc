@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -81,6 +82,40 @@ Result<std::string> AwsEnvironment::get_setting(std::initializer_list<const char
   return profile[key];
 }
 
+Result<std::string> AwsEnvironment::get_choice(
+    const char* name, const char* key, std::initializer_list<std::string_view> values) const {
+  const bool is_variable = name != nullptr && !get_value({name}).empty();
+  RS_ASSIGN_OR_RETURN(const std::string text,
+                      is_variable ? get_value({name}) : get_setting({}, key));
+  if (text.empty()) return std::string(*values.begin());
+  std::string value = absl::AsciiStrToLower(text);
+  if (std::ranges::count(values, value) > 0) return value;
+  return make_error(StatusCode::kInvalidArgument, "{}={}{} is not supported: expected {}",
+                    is_variable ? name : key, text,
+                    is_variable ? "" : " of profile=" + get_profile_name(),
+                    fmt::format("{}", fmt::join(values, " or ")));
+}
+
+Result<EndpointVariant> AwsEnvironment::get_endpoint_variant(const std::string& service) const {
+  RS_ASSIGN_OR_RETURN(const std::string fips,
+                      get_choice("AWS_USE_FIPS_ENDPOINT", "use_fips_endpoint", {"false", "true"}));
+  RS_ASSIGN_OR_RETURN(
+      const std::string dual_stack,
+      get_choice("AWS_USE_DUALSTACK_ENDPOINT", "use_dualstack_endpoint", {"false", "true"}));
+  RS_ASSIGN_OR_RETURN(
+      const std::string service_dual_stack,
+      get_choice(nullptr, (service + ".use_dualstack_endpoint").c_str(), {"", "false", "true"}));
+  const EndpointVariant variant{
+      fips == "true", (service_dual_stack.empty() ? dual_stack : service_dual_stack) == "true"};
+  RS_ASSIGN_OR_RETURN(const std::optional<HttpUrl> url, get_endpoint(service));
+  if (!url || (!variant.uses_fips && !variant.uses_dual_stack)) return variant;
+  return make_error(StatusCode::kInvalidArgument,
+                    "{} cannot be combined with endpoint={} for service={}",
+                    variant.uses_fips ? "AWS_USE_FIPS_ENDPOINT or use_fips_endpoint"
+                                      : "AWS_USE_DUALSTACK_ENDPOINT or use_dualstack_endpoint",
+                    url->host_header, service);
+}
+
 Result<std::string> AwsEnvironment::read_profile_endpoint(const std::string& service) const {
   RS_ASSIGN_OR_RETURN(Profile profile, read_profile());
   if (absl::AsciiStrToLower(get_value({"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"},
@@ -124,10 +159,11 @@ Result<std::optional<HttpUrl>> AwsEnvironment::get_endpoint(const std::string& s
 
 Result<net::CertificateStore> AwsEnvironment::load_certificates(bool uses_tls) const {
   if (!uses_tls) return nullptr;
-  const std::string path = get_value({"AWS_CA_BUNDLE"});
+  RS_ASSIGN_OR_RETURN(const std::string path, get_setting({"AWS_CA_BUNDLE"}, "ca_bundle"));
   if (net::CertificateStore store = net::load_certificate_store(path)) return store;
   return make_error(StatusCode::kInvalidArgument,
-                    "AWS_CA_BUNDLE={} is not a readable file of PEM certificates", path);
+                    "{}={} is not a readable file of PEM certificates",
+                    get_value({"AWS_CA_BUNDLE"}).empty() ? "ca_bundle" : "AWS_CA_BUNDLE", path);
 }
 
 std::string AwsEnvironment::get_credentials_path() const {
@@ -165,11 +201,6 @@ Result<AwsEnvironment::Profile> AwsEnvironment::read_profile() const {
   return make_error(StatusCode::kInvalidArgument,
                     "profile={} has no settings in credentials_file={} or config_file={}", name,
                     get_credentials_path(), get_config_path());
-}
-
-std::string get_amazon_host(const std::string& service, const std::string& region) {
-  return fmt::format("{}.{}.amazonaws.com{}", service, region,
-                     region.starts_with("cn-") ? ".cn" : "");
 }
 
 Result<std::string> read_settings_file(const std::string& path) {

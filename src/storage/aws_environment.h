@@ -6,9 +6,11 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "net/certificate_stream.h"
+#include "storage/amazon_hosts.h"
 #include "storage/http_url.h"
 
 namespace rangesort::storage {
@@ -30,11 +32,19 @@ class AwsEnvironment {
   // Returns get_value(names), or else the profile's entry `key`.
   Result<std::string> get_setting(std::initializer_list<const char*> names, const char* key) const;
 
+  // Returns get_setting in lower case, which must be one of `values`. The first is the default.
+  // `name` is null for a setting without a variable.
+  Result<std::string> get_choice(const char* name, const char* key,
+                                 std::initializer_list<std::string_view> values) const;
+
+  // Refuses any but the ordinary variant if `service` has a configured endpoint, as botocore does.
+  Result<EndpointVariant> get_endpoint_variant(const std::string& service) const;
+
   // Returns the endpoint that the variables or else the profile give `service`, such as "s3".
   // Refuses plain HTTP to another host unless AWS_ALLOW_HTTP is true.
   Result<std::optional<HttpUrl>> get_endpoint(const std::string& service) const;
 
-  // Returns the authorities of AWS_CA_BUNDLE or else the system's, or null unless `uses_tls`.
+  // Returns the authorities of the CA bundle or else the system's, or null unless `uses_tls`.
   Result<net::CertificateStore> load_certificates(bool uses_tls) const;
 
   std::string get_profile_name() const {
@@ -54,9 +64,6 @@ class AwsEnvironment {
 
   std::function<const char*(const char*)> get_variable_;
 };
-
-// Returns SERVICE.REGION.amazonaws.com, or its equivalent in China.
-std::string get_amazon_host(const std::string& service, const std::string& region);
 
 // Returns the content of a small file, such as a token, without surrounding white space.
 Result<std::string> read_settings_file(const std::string& path);

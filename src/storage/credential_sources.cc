@@ -78,11 +78,9 @@ Result<CredentialFetcher> select_fetcher(const S3Settings& settings) {
 
 bool may_use_instance_role(const S3Settings& settings) {
   if (settings.environment.is_true("AWS_EC2_METADATA_DISABLED")) return false;
-  if (!settings.environment.get_value({"AWS_EC2_METADATA_SERVICE_ENDPOINT"}).empty()) return true;
+  if (!get_configured_metadata_url(settings.environment).value_or("").empty()) return true;
   // An instance's role is valid only at Amazon, so its token must not go to another store.
-  const std::string host = settings.get_endpoint("bucket").address.host;
-  return host.ends_with(".amazonaws.com") || host.ends_with(".amazonaws.com.cn") ||
-         host.ends_with(".api.aws");
+  return is_amazon_host(settings.get_endpoint("bucket").address.host);
 }
 
 Result<std::unique_ptr<CredentialCache>> load_credentials(const S3Settings& settings) {

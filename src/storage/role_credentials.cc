@@ -12,7 +12,9 @@
 #include "base/random_id.h"
 #include "storage/command_output.h"
 #include "storage/http_client.h"
+#include "storage/retry_period.h"
 #include "storage/s3_signature.h"
+#include "storage/throttling.h"
 
 namespace rangesort::storage {
 namespace {
@@ -26,11 +28,15 @@ constexpr auto kProcessTimeout = 60s;
 constexpr auto kServiceTimeout = 10s;
 // The service is on this host, and outside a cloud its address may drop packets.
 constexpr auto kMetadataConnectTimeout = 1s;
-// All workers of a host ask at once when they start, and may be throttled.
+// All workers ask at once when they start. If they are throttled, the retry period applies instead.
 constexpr int kMaxAttemptCount = 3;
+// Amazon's token service also says this if it has yet to fetch the identity provider's keys.
+constexpr std::string_view kInvalidTokenCode = "InvalidIdentityToken";
 constexpr Backoff kAttemptBackoff(250ms, 1s, Backoff::Jitter::kFull);
 
 constexpr const char* kMetadataUrl = "http://169.254.169.254";
+constexpr const char* kIpv6MetadataUrl = "http://[fd00:ec2::254]";
+constexpr const char* kMetadataUrlName = "AWS_EC2_METADATA_SERVICE_ENDPOINT";
 constexpr const char* kRolesPath = "/latest/meta-data/iam/security-credentials/";
 // The link-local addresses of the agents of Amazon ECS and EKS.
 constexpr std::string_view kContainerAgentHosts[] = {"169.254.170.2", "169.254.170.23",
@@ -89,9 +95,14 @@ class ServiceClient {
     request.max_body_bytes = kMaxReplyBytes;
     request.connect_timeout = connect_timeout_;
     Backoff backoff = kAttemptBackoff;
-    for (int attempt_count = 1;; ++attempt_count) {
+    const auto deadline = std::chrono::steady_clock::now() + get_retry_period();
+    for (int failure_count = 0;;) {
       Result<std::string> body = send_attempt(target, request);
-      if (!absl::IsUnavailable(body.status()) || attempt_count == kMaxAttemptCount) return body;
+      if (!absl::IsUnavailable(body.status()) && last_error_code_ != kInvalidTokenCode) return body;
+      if (is_throttled(body.status()) ? std::chrono::steady_clock::now() >= deadline
+                                      : ++failure_count == kMaxAttemptCount) {
+        return body;
+      }
       std::this_thread::sleep_for(backoff.take_delay());
     }
   }
@@ -99,9 +110,11 @@ class ServiceClient {
   const std::string& get_description() const { return description_; }
   // Returns whether the service, or the last resource, does not exist.
   bool is_absent() const { return !client_.has_connected() || last_http_status_ == 404; }
+  bool has_connected_without_reply() const { return !is_absent() && last_http_status_ == 0; }
 
  private:
   Result<std::string> send_attempt(const std::string& target, const HttpClientRequest& request) {
+    last_error_code_.clear();
     Result<HttpClientResponse> reply =
         client_.send_request(url_.address, target, request, kServiceTimeout);
     if (!reply.ok()) {
@@ -114,10 +127,12 @@ class ServiceClient {
     // Only the code is quoted, because the message may repeat the token.
     std::string code = document.document_element().child("Error").child_value("Code");
     std::erase_if(code, [](char character) { return !absl::ascii_isalnum(character); });
-    return make_failure(
-        reply->status_code >= 500 || reply->status_code == 429 || code == "Throttling" ||
-            code == "IDPCommunicationError",
+    last_error_code_ = code;
+    const bool is_throttling = reply->status_code == 429 || code == "Throttling";
+    Status error = make_failure(
+        is_throttling || reply->status_code >= 500 || code == "IDPCommunicationError",
         fmt::format("http_status={}{}{}", reply->status_code, code.empty() ? "" : " code=", code));
+    return is_throttling ? mark_throttled(error) : error;
   }
 
   Status make_failure(bool is_transient, const std::string& cause) const {
@@ -130,6 +145,7 @@ class ServiceClient {
   std::chrono::milliseconds connect_timeout_;
   HttpClient client_;
   unsigned last_http_status_ = 0;
+  std::string last_error_code_;
 };
 
 Result<HttpUrl> get_container_url(const AwsEnvironment& environment) {
@@ -183,7 +199,11 @@ Result<S3Credentials> assume_role(const AwsEnvironment& environment, const std::
                       "a web identity needs AWS_ROLE_ARN or role_arn");
   }
   RS_ASSIGN_OR_RETURN(const std::optional<HttpUrl> custom_url, environment.get_endpoint("sts"));
-  const std::string host = get_amazon_host("sts", region);
+  RS_ASSIGN_OR_RETURN(const EndpointVariant variant, environment.get_endpoint_variant("sts"));
+  RS_RETURN_IF_ERROR(
+      environment.get_choice("AWS_STS_REGIONAL_ENDPOINTS", "sts_regional_endpoints", {"regional"})
+          .status());
+  const std::string host = get_amazon_sts_host(region, variant);
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
                       ServiceClient::create(environment, "the token service",
                                             custom_url.value_or(HttpUrl{true, {host, 443}, host})));
@@ -224,14 +244,32 @@ Result<S3Credentials> fetch_container_credentials(const AwsEnvironment& environm
   return parse_json_credentials(client->get_description(), reply);
 }
 
+Result<std::string> get_configured_metadata_url(const AwsEnvironment& environment) {
+  return environment.get_setting({kMetadataUrlName}, "ec2_metadata_service_endpoint");
+}
+
+Result<HttpUrl> get_metadata_url(const AwsEnvironment& environment) {
+  RS_ASSIGN_OR_RETURN(
+      const std::string mode,
+      environment.get_choice("AWS_EC2_METADATA_SERVICE_ENDPOINT_MODE",
+                             "ec2_metadata_service_endpoint_mode", {"ipv4", "ipv6"}));
+  RS_ASSIGN_OR_RETURN(std::string url, get_configured_metadata_url(environment));
+  if (url.empty()) url = mode == "ipv6" ? kIpv6MetadataUrl : kMetadataUrl;
+  return parse_http_url(kMetadataUrlName, url);
+}
+
 Result<S3Credentials> fetch_instance_credentials(const AwsEnvironment& environment) {
-  const char* name = "AWS_EC2_METADATA_SERVICE_ENDPOINT";
-  RS_ASSIGN_OR_RETURN(const HttpUrl url,
-                      parse_http_url(name, environment.get_value({name}, kMetadataUrl)));
+  RS_ASSIGN_OR_RETURN(const HttpUrl url, get_metadata_url(environment));
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
                       ServiceClient::create(environment, "the instance metadata service", url,
                                             kMetadataConnectTimeout));
   Result<S3Credentials> credentials = query_metadata_service(*client);
+  if (!credentials.ok() && client->has_connected_without_reply()) {
+    return make_error(
+        credentials.status().code(),
+        "{}; in a container, the instance's HttpPutResponseHopLimit must be at least 2",
+        get_message(credentials.status()));
+  }
   if (credentials.ok() || !client->is_absent()) return credentials;
   return Status(StatusCode::kNotFound, credentials.status().message());
 }

@@ -30,4 +30,10 @@ Result<S3Credentials> fetch_container_credentials(const AwsEnvironment& environm
 // no such service, or the instance has no role.
 Result<S3Credentials> fetch_instance_credentials(const AwsEnvironment& environment);
 
+// Returns the URL of the instance metadata service that a setting gives, or an empty string.
+Result<std::string> get_configured_metadata_url(const AwsEnvironment& environment);
+
+// Returns that URL, or else the standard one for IPv4 or IPv6.
+Result<HttpUrl> get_metadata_url(const AwsEnvironment& environment);
+
 }  // namespace rangesort::storage

@@ -129,6 +129,13 @@ std::optional<uint64_t> parse_range_size(const std::string& content_range) {
   return last - first + 1;
 }
 
+// Matches PutObject and CreateMultipartUpload. A store refuses encryption headers on other
+// requests.
+bool creates_object(const S3Request& request) {
+  return (request.http.method == "PUT" && request.query.empty()) ||
+         (request.http.method == "POST" && request.query.contains("uploads"));
+}
+
 // Returns `check` with the options of the attempt that it is part of.
 S3Request inherit_options(S3Request check, const S3Request& request) {
   check.http.stop_token = request.http.stop_token;
@@ -235,6 +242,10 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   const S3Credentials credentials = credentials_->get_credentials();
   HttpClientRequest signed_request = request.http;
   signed_request.headers["host"] = endpoint.host_header;
+  if (creates_object(request)) {
+    signed_request.headers.insert(settings_.encryption_headers.begin(),
+                                  settings_.encryption_headers.end());
+  }
   const int64_t signing_unix_ms = get_unix_ms();
   sign_request(signed_request, target, credentials, settings_.region, signing_unix_ms);
   signed_request.connect_timeout = timeout;
@@ -304,6 +315,10 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   }
   if (error_code == "AccessDenied" && request.http.method == "GET" && !request.addresses_bucket) {
     cause += " (an absent key gets this answer too, unless s3:ListBucket covers it)";
+  }
+  if (error_code == "AccessDenied" && creates_object(request) &&
+      settings_.encryption_headers.empty()) {
+    cause += " (if the bucket's policy requires encryption, set AWS_SERVER_SIDE_ENCRYPTION)";
   }
   // A listing does not show the archive tiers of Intelligent-Tiering.
   if (error_code == "InvalidObjectState") {

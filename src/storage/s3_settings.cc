@@ -13,16 +13,71 @@ bool has_only_alphanumerics_or(std::string_view text, std::string_view punctuati
   });
 }
 
+Status check_unsupported_settings(const AwsEnvironment& environment) {
+  static constexpr struct {
+    const char* name;
+    const char* key;
+    std::string_view supported_value;
+  } kSettings[] = {
+      {"AWS_S3_US_EAST_1_REGIONAL_ENDPOINT", "s3.us_east_1_regional_endpoint", "regional"},
+      {nullptr, "s3.use_accelerate_endpoint", "false"},
+      {nullptr, "s3.payload_signing_enabled", "false"},
+      {nullptr, "s3.signature_version", "s3v4"},
+  };
+  for (const auto& [name, key, supported_value] : kSettings) {
+    RS_RETURN_IF_ERROR(environment.get_choice(name, key, {supported_value}).status());
+  }
+  return {};
+}
+
+Status read_addressing_style(S3Settings& settings) {
+  RS_ASSIGN_OR_RETURN(
+      const std::string style,
+      settings.environment.get_choice(nullptr, "s3.addressing_style", {"auto", "path", "virtual"}));
+  const std::optional<HttpUrl>& url = settings.custom_endpoint;
+  settings.has_bucket_in_host = style == "virtual" || (style == "auto" && !url);
+  if (!url || !settings.has_bucket_in_host) return {};
+  const std::string& host = url->address.host;
+  // The subdomains of localhost need not be on loopback, where plain HTTP is allowed.
+  if (!net::is_loopback_address(url->address) && host.find(':') == std::string::npos &&
+      host.find_first_not_of("0123456789.") != std::string::npos) {
+    return {};
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "s3.addressing_style=virtual needs a domain name, but endpoint={} has none",
+                    url->host_header);
+}
+
+Status read_encryption_headers(S3Settings& settings) {
+  const std::string algorithm = settings.environment.get_value({"AWS_SERVER_SIDE_ENCRYPTION"});
+  const std::string key_id = settings.environment.get_value({"AWS_SSE_KMS_KEY_ID"});
+  const bool uses_kms = algorithm == "aws:kms" || algorithm == "aws:kms:dsse";
+  if (!uses_kms && !algorithm.empty() && algorithm != "AES256") {
+    return make_error(StatusCode::kInvalidArgument,
+                      "AWS_SERVER_SIDE_ENCRYPTION={}: expected AES256, aws:kms or aws:kms:dsse",
+                      algorithm);
+  }
+  if (!uses_kms && !key_id.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "AWS_SSE_KMS_KEY_ID needs AWS_SERVER_SIDE_ENCRYPTION=aws:kms");
+  }
+  if (!algorithm.empty()) settings.encryption_headers["x-amz-server-side-encryption"] = algorithm;
+  if (!key_id.empty()) {
+    settings.encryption_headers["x-amz-server-side-encryption-aws-kms-key-id"] = key_id;
+  }
+  return {};
+}
+
 }  // namespace
 
 S3Endpoint S3Settings::get_endpoint(const std::string& bucket) const {
-  if (custom_endpoint)
-    return {custom_endpoint->address, custom_endpoint->host_header, "/" + bucket};
+  const std::string host = get_amazon_s3_host(region, variant);
+  const HttpUrl url = custom_endpoint.value_or(HttpUrl{true, {host, 443}, host});
   // The wildcard certificate covers one lower-case DNS label.
   const bool is_label =
       has_only_alphanumerics_or(bucket, "-") && bucket == absl::AsciiStrToLower(bucket);
-  const std::string host = get_amazon_host(is_label ? bucket + ".s3" : "s3", region);
-  return {{host, 443}, host, is_label ? "" : "/" + bucket};
+  if (!has_bucket_in_host || !is_label) return {url.address, url.host_header, "/" + bucket};
+  return {{bucket + "." + url.address.host, url.address.port}, bucket + "." + url.host_header, ""};
 }
 
 Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)>& get_variable) {
@@ -36,6 +91,10 @@ Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)
     return make_error(StatusCode::kInvalidArgument,
                       "AWS_REGION={}: expected a name such as us-east-1", settings.region);
   }
+  RS_ASSIGN_OR_RETURN(settings.variant, environment.get_endpoint_variant("s3"));
+  RS_RETURN_IF_ERROR(read_addressing_style(settings));
+  RS_RETURN_IF_ERROR(read_encryption_headers(settings));
+  RS_RETURN_IF_ERROR(check_unsupported_settings(environment));
   if (environment.get_value({"AWS_ACCESS_KEY_ID"}).empty() !=
       environment.get_value({"AWS_SECRET_ACCESS_KEY"}).empty()) {
     return make_error(StatusCode::kInvalidArgument,

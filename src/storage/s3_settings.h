@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -24,6 +25,10 @@ struct S3Settings {
   AwsEnvironment environment;
   std::optional<HttpUrl> custom_endpoint;  // Otherwise Amazon S3.
   std::string region;
+  EndpointVariant variant;
+  bool has_bucket_in_host = false;  // If its name is a DNS label.
+  // For each request that creates an object. Empty: the bucket's default.
+  std::map<std::string, std::string> encryption_headers;
 };
 
 // Reads the AWS_* variables through `get_variable`, which behaves like getenv and is kept. Errors

@@ -8,6 +8,7 @@
 
 #include "base/random_id.h"
 #include "storage/credential_sources.h"
+#include "storage/role_credentials.h"
 
 namespace rangesort::storage {
 namespace {
@@ -97,6 +98,86 @@ TEST(S3SettingsTest, ReadsProfileWhereVariablesAreMissing) {
   EXPECT_TRUE(describe_settings({{"AWS_DEFAULT_PROFILE", "bach"}})
                   .starts_with("profile=bach has no settings"));
   std::filesystem::remove(path);
+}
+
+// Returns the host and path of the bucket "data", or the error.
+std::string describe_endpoint(Environment environment, const std::string& profile = "") {
+  const std::string path = testing::TempDir() + generate_random_id();
+  std::ofstream(path) << "[default]\n" << profile;
+  environment["AWS_CONFIG_FILE"] = path;
+  const Result<S3Settings> settings = read_settings(environment);
+  std::filesystem::remove(path);
+  if (!settings.ok()) return get_message(settings.status());
+  const S3Endpoint endpoint = settings->get_endpoint("data");
+  EXPECT_TRUE(endpoint.host_header.starts_with(endpoint.address.host));
+  return endpoint.host_header + endpoint.bucket_path;
+}
+
+TEST(S3SettingsTest, HonoursEndpointVariantsAndPartitions) {
+  EXPECT_EQ(describe_endpoint({{"AWS_USE_FIPS_ENDPOINT", "True"}}),
+            "data.s3-fips.us-east-1.amazonaws.com");
+  EXPECT_EQ(describe_endpoint({{"AWS_USE_DUALSTACK_ENDPOINT", "true"}}, "use_fips_endpoint=true"),
+            "data.s3-fips.dualstack.us-east-1.amazonaws.com");
+  EXPECT_EQ(describe_endpoint({}, "s3 =\n use_dualstack_endpoint = true"),
+            "data.s3.dualstack.us-east-1.amazonaws.com");
+  EXPECT_EQ(describe_endpoint({{"AWS_USE_FIPS_ENDPOINT", "false"}}, "use_fips_endpoint=true"),
+            "data.s3.us-east-1.amazonaws.com");
+  EXPECT_EQ(describe_endpoint({{"AWS_REGION", "cn-north-1"}}),
+            "data.s3.cn-north-1.amazonaws.com.cn");
+  EXPECT_EQ(describe_endpoint({{"AWS_REGION", "eusc-de-east-1"}}),
+            "data.s3.eusc-de-east-1.amazonaws.eu");
+  EXPECT_EQ(describe_endpoint({{"AWS_REGION", "us-isob-east-1"}}),
+            "data.s3.us-isob-east-1.sc2s.sgov.gov");
+  EXPECT_TRUE(may_use_instance_role(*read_settings({{"AWS_REGION", "eusc-de-east-1"}})));
+}
+
+TEST(S3SettingsTest, NamesTokenServiceOfEachVariant) {
+  EXPECT_EQ(get_amazon_sts_host("us-east-1", {}), "sts.us-east-1.amazonaws.com");
+  EXPECT_EQ(get_amazon_sts_host("us-east-1", {true, false}), "sts-fips.us-east-1.amazonaws.com");
+  EXPECT_EQ(get_amazon_sts_host("us-east-1", {false, true}), "sts.us-east-1.api.aws");
+  EXPECT_EQ(get_amazon_sts_host("us-gov-west-1", {true, false}), "sts.us-gov-west-1.amazonaws.com");
+}
+
+// Sends no request.
+TEST(S3SettingsTest, HonoursModeOfMetadataService) {
+  const auto get_url = [](const std::string& mode) {
+    return get_metadata_url(
+        read_settings({{"AWS_EC2_METADATA_SERVICE_ENDPOINT_MODE", mode}}).value().environment);
+  };
+  EXPECT_EQ(get_url("").value().address.host, "169.254.169.254");
+  EXPECT_EQ(get_url("IPv6").value().address.host, "fd00:ec2::254");
+  EXPECT_EQ(get_url("6").status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST(S3SettingsTest, HonoursAddressingStyle) {
+  EXPECT_EQ(describe_endpoint({{"AWS_ENDPOINT_URL", "https://store:9000"}},
+                              "s3 =\n addressing_style = virtual"),
+            "data.store:9000");
+  EXPECT_EQ(describe_endpoint({}, "s3 =\n addressing_style = path"),
+            "s3.us-east-1.amazonaws.com/data");
+}
+
+TEST(S3SettingsTest, RefusesSettingsThatItCannotHonour) {
+  const struct {
+    Environment environment;
+    std::string profile, expected_start;
+  } test_cases[] = {
+      {{{"AWS_USE_FIPS_ENDPOINT", "yes"}}, "", "AWS_USE_FIPS_ENDPOINT=yes is not supported"},
+      {{{"AWS_USE_FIPS_ENDPOINT", "true"}}, "endpoint_url=https://store", "AWS_USE_FIPS_ENDPOINT"},
+      {{{"AWS_ENDPOINT_URL", "https://store"}}, "use_dualstack_endpoint=true", "AWS_USE_DUALSTACK"},
+      {{{"AWS_S3_US_EAST_1_REGIONAL_ENDPOINT", "legacy"}}, "", "AWS_S3_US_EAST_1_REGIONAL"},
+      {{{"AWS_SERVER_SIDE_ENCRYPTION", "sse-c"}}, "", "AWS_SERVER_SIDE_ENCRYPTION=sse-c"},
+      {{{"AWS_SSE_KMS_KEY_ID", "key"}}, "", "AWS_SSE_KMS_KEY_ID needs"},
+      {{}, "s3 =\n use_accelerate_endpoint = true", "s3.use_accelerate_endpoint=true of profile"},
+      {{}, "s3 =\n payload_signing_enabled = true", "s3.payload_signing_enabled=true"},
+      {{}, "s3 =\n signature_version = s3", "s3.signature_version=s3"},
+      {{}, "endpoint_url=https://192.0.2.1\ns3 =\n addressing_style = virtual", "s3.addressing"},
+      {{}, "endpoint_url=http://localhost\ns3 =\n addressing_style = virtual", "s3.addressing"},
+  };
+  for (const auto& [environment, profile, expected_start] : test_cases) {
+    EXPECT_EQ(describe_endpoint(environment, profile).substr(0, expected_start.size()),
+              expected_start);
+  }
 }
 
 TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {

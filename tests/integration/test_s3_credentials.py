@@ -191,6 +191,40 @@ def test_metadata_service_that_drops_requests_is_an_outage(cluster, service):
     service.process_request = lambda connection, _: service.shutdown_request(connection)
     result = cluster.run_command("read", cluster.storage.get_url("output"), expected_status=3)
     assert "the instance metadata service" in result.stderr
+    assert "HttpPutResponseHopLimit" in result.stderr
+
+
+def test_profile_names_the_metadata_service(cluster, service):
+    """Without the setting, a store on loopback does not cause a request for an instance's role."""
+    write_config(cluster, f"[default]\nec2_metadata_service_endpoint = {service.url}\n")
+    cluster.environment.pop("AWS_EC2_METADATA_SERVICE_ENDPOINT", None)
+    cluster.environment["AWS_EC2_METADATA_DISABLED"] = "false"
+    assert "_manifest.json" in read_error(cluster) and service.fetch_count == 1
+
+
+@pytest.mark.parametrize("error_codes", [["InvalidIdentityToken"] * 2, ["Throttling"] * 4],
+                         ids=["invalid_token", "throttling"])
+def test_transient_error_of_the_token_service_is_retried(cluster, service, error_codes):
+    use_web_identity(cluster, service)
+    service.error_codes = list(error_codes)
+    assert "no S3 credentials" not in read_error(cluster)
+    assert (service.error_codes, service.fetch_count) == ([], 1)
+
+
+@pytest.mark.parametrize("error_code, exit_status",
+                         [("InvalidIdentityToken", 2), ("Throttling", 3)])
+def test_lasting_error_of_the_token_service_is_reported(cluster, service, error_code, exit_status):
+    use_web_identity(cluster, service)
+    cluster.shorten_retry_period()
+    service.error_codes = [error_code] * 1000
+    assert error_code in cluster.run_command("read", cluster.storage.get_url("output"),
+                                             expected_status=exit_status).stderr
+
+
+def test_legacy_token_service_is_refused(cluster, service):
+    use_web_identity(cluster, service)
+    cluster.environment["AWS_STS_REGIONAL_ENDPOINTS"] = "legacy"
+    assert "AWS_STS_REGIONAL_ENDPOINTS=legacy is not supported" in read_error(cluster)
 
 
 def test_credentials_are_renewed_before_expiry_despite_an_outage(cluster, minio_server, service):

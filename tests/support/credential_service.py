@@ -55,6 +55,12 @@ class Request(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         form = parse_qs(self.rfile.read(int(self.headers["content-length"])).decode())
+        if self.server.error_codes:
+            self.send_response_only(400)
+            self.end_headers()
+            self.wfile.write(f"<ErrorResponse><Error><Code>{self.server.error_codes.pop()}</Code>"
+                             "</Error></ErrorResponse>".encode())
+            return
         expected = {"Action": ["AssumeRoleWithWebIdentity"], "RoleArn": [ROLE_ARN],
                     "WebIdentityToken": [SERVICE_TOKEN]}
         content = "".join(f"<{name}>{value}</{name}>"
@@ -88,6 +94,7 @@ class CredentialService(http.server.ThreadingHTTPServer):
         self.credentials = credentials
         self.lifetime_seconds = 3600
         self.error_status = None
+        self.error_codes = []  # The token service answers one request with each.
         self.delay_seconds = 0
         self.fetch_count = 0
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()

@@ -105,7 +105,7 @@ class S3Storage:
 class MinioServer(contextlib.ExitStack):
     """Runs `minio` from PATH on loopback, with random credentials."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, server_environment=None):
         super().__init__()
         assert shutil.which("minio"), "minio is not on PATH; ./test.sh installs it"
         self.address = self.enter_context(reserve_address())
@@ -124,7 +124,7 @@ class MinioServer(contextlib.ExitStack):
             directory / "minio.log",
             {"PATH": os.environ["PATH"], "HOME": str(directory), "MINIO_ROOT_USER": access_key,
              "MINIO_ROOT_PASSWORD": secret_key, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off",
-             "MINIO_CALLHOME_ENABLE": "off", "GOMAXPROCS": "4"})
+             "MINIO_CALLHOME_ENABLE": "off", "GOMAXPROCS": "4", **(server_environment or {})})
         self.callback(self.process.kill)
 
     def start(self):
