@@ -15,6 +15,7 @@ class Range:
     last_key: bytes
     continues_previous: bool
     block_digest: int = 0
+    content_bytes: int = 0  # Only of text: decompressed, with any header.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -29,7 +30,7 @@ class ChecksumFile:
 @dataclasses.dataclass(frozen=True)
 class Manifest:
     job_id: str
-    record_size: int
+    record_size: int  # 0 for text.
     key: str
     stable: bool
     record_count: int
@@ -49,6 +50,8 @@ class Manifest:
     checksum_files: tuple[ChecksumFile, ...] = ()
     compression: str = "none"
     input_urls: tuple[str, ...] = ()
+    format: str = "fixed"  # Or lines, csv, tsv or jsonl.
+    rejected_record_count: int = 0
 
     @property
     def is_compressed(self) -> bool:
@@ -61,8 +64,8 @@ def convert_manifest(document: dict[str, Any]) -> Manifest:
         return tuple(map(decode_text, document[name]))
 
     return Manifest(
-        document["job_id"], document["record_size"], document["key"], document["stable"],
-        document["record_count"], int(document["checksum"], 16),
+        document["job_id"], document.get("record_size", 0), decode_text(document["key"]),
+        document["stable"], document["record_count"], int(document["checksum"], 16),
         tuple(map(_convert_range, document["ranges"])),
         columns=document.get("columns", ""),
         submit_time=document["submit_time"], commit_time=document["commit_time"],
@@ -71,10 +74,12 @@ def convert_manifest(document: dict[str, Any]) -> Manifest:
         omitted_files=tuple(decode_text(entry["url"]) for entry in document["omitted_files"]),
         removed_sources=decode_texts("removed_sources"),
         input_warning=decode_text(document["input_warning"]),
-        block_record_count=document["block_record_count"],
+        block_record_count=document.get("block_record_count", document.get("block_bytes", 0)),
         checksum_files=tuple(ChecksumFile(entry["path"], entry["size_bytes"], entry["range_count"])
                              for entry in document["checksum_files"]),
-        compression=document.get("compression", "none"), input_urls=decode_texts("input_urls"))
+        compression=document.get("compression", "none"), input_urls=decode_texts("input_urls"),
+        format=document.get("format", {}).get("name", "fixed"),
+        rejected_record_count=document.get("rejected", {}).get("record_count", 0))
 
 
 def decode_text(value: str | dict[str, str]) -> str:
@@ -86,4 +91,4 @@ def _convert_range(entry: dict[str, Any]) -> Range:
     return Range(entry["path"], entry["record_count"], entry["size_bytes"],
                  int(entry["checksum"], 16), bytes.fromhex(entry["first_key"]),
                  bytes.fromhex(entry["last_key"]), entry["continues_previous"],
-                 int(entry.get("block_digest", "0"), 16))
+                 int(entry.get("block_digest", "0"), 16), entry.get("content_bytes", 0))

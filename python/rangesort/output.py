@@ -4,15 +4,16 @@ import itertools
 import operator
 import os
 import warnings
-from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 import numpy.typing
 
-from rangesort.layout import Field, Key, format_key, make_record_dtype
+from rangesort.layout import Field, Key as FixedKey, format_key, make_record_dtype
 from rangesort.manifest import Manifest, convert_manifest, decode_text
 from rangesort.process import DataLossError, ReadProcess
+from rangesort.text import TextKey as Key, convert_text_format
 
 if TYPE_CHECKING:
     import pyarrow
@@ -75,7 +76,8 @@ class SortedOutput:
         self._is_shardable = events["is_shardable"] and (as_of is not None or all(
             item.is_shardable for item in (url, *more_urls) if isinstance(item, _FoundUrl)))
         self._record_size = self.manifests[0].record_size
-        self._key_fields = [Field(**field) for field in events["key_fields"]]
+        self._key_fields = [Field(**field) for field in events.get("key_fields", [])]
+        self._text = convert_text_format(events["text_format"]) if "text_format" in events else None
 
     @property
     def manifest(self) -> Manifest:
@@ -93,7 +95,14 @@ class SortedOutput:
     @property
     def field_names(self) -> list[str]:
         """The names of the key fields in key order; `field_INDEX` for an unnamed one."""
+        if self._text:
+            return [field.name for field in self._text.key_fields]
         return [field.name for field in self._key_fields]
+
+    @property
+    def header(self) -> bytes:
+        """The header of CSV or TSV, with its terminator. Empty if there is none."""
+        return self._text.header if self._text else b""
 
     def read_records(self, *, from_key: Key | None = None, to_key: Key | None = None,
                      prefix: Key | None = None, key: Key | None = None,
@@ -106,7 +115,14 @@ class SortedOutput:
         records, which never divide a value of the first key field. Raises DataLossError at once if
         a needed file is missing or has the wrong size, and instead of yielding a record of a
         corrupt block.
+
+        A text record has its terminator, and the header is no record. Its key values are compared
+        by type, and only `prefix` takes the start of a text. None in a tuple is null.
         """
+        if self._text:
+            _, chunks = self._start_read(
+                self._format_selection(from_key, to_key, prefix, key, shard))
+            return itertools.chain.from_iterable(self._text.split_records(chunks))
         arrays = self.read_arrays(from_key=from_key, to_key=to_key, prefix=prefix, key=key,
                                   shard=shard, dtype=f"V{self._record_size}")
         return itertools.chain.from_iterable(array.tolist() for array in arrays)
@@ -120,6 +136,9 @@ class SortedOutput:
         `dtype` describes one record; the default has the key fields. A value of the first key field
         may continue in the next array.
         """
+        if self._text:
+            raise ValueError(f"records of format={self._text.name} have no fixed width: use "
+                             "read_records or read_batches")
         record_dtype = np.dtype(dtype) if dtype is not None else make_record_dtype(
             self._key_fields, [field.numpy_format for field in self._key_fields], self._record_size)
         if record_dtype.itemsize != self._record_size:
@@ -131,14 +150,29 @@ class SortedOutput:
     def read_batches(self, *, from_key: Key | None = None, to_key: Key | None = None,
                      prefix: Key | None = None, key: Key | None = None,
                      shard: tuple[int, int] | None = None,
-                     columns: str | None = None) -> "pyarrow.RecordBatchReader":
+                     columns: str | None = None,
+                     column_types: "Mapping[str, pyarrow.DataType] | None" = None
+                     ) -> "pyarrow.RecordBatchReader":
         """Returns the records of read_records() as a table of the key fields and the columns.
 
         `columns` is in the syntax of `--columns`; the default is that of the job. Needs pyarrow.
+
+        CSV and TSV give all their columns: int64 or float64 for such key fields, otherwise strings,
+        unless `column_types` has another type. JSON Lines gives the members in `column_types`, or
+        without it the column `record`. Lines give the column `line`.
         """
-        from rangesort.arrow import make_batch_reader  # The optional dependency `arrow`.
+        # The optional dependency `arrow`.
+        from rangesort.arrow import make_batch_reader
+        from rangesort.text_arrow import make_text_reader
 
         options = self._format_selection(from_key, to_key, prefix, key, shard)
+        if self._text:
+            if columns is not None:
+                raise ValueError(f"columns does not apply to format={self._text.name}")
+            _, chunks = self._start_read(options)
+            return make_text_reader(self._text, column_types, self._text.split_records(chunks))
+        if column_types is not None:
+            raise ValueError("column_types does not apply to records of fixed width: use columns")
         if columns != "":
             options += ["--report-table", *([] if columns is None else [f"--columns={columns}"])]
         events, chunks = self._start_read(options)
@@ -147,17 +181,19 @@ class SortedOutput:
 
     def open_table(self, *, from_key: Key | None = None, to_key: Key | None = None,
                    prefix: Key | None = None, key: Key | None = None,
-                   shard: tuple[int, int] | None = None, columns: str | None = None) -> "Table":
+                   shard: tuple[int, int] | None = None, columns: str | None = None,
+                   column_types: "Mapping[str, pyarrow.DataType] | None" = None) -> "Table":
         """Returns the table of read_batches() for a query engine, which may scan it repeatedly."""
         from rangesort.table import Table  # The optional dependency `arrow`.
 
         return Table(lambda: self.read_batches(from_key=from_key, to_key=to_key, prefix=prefix,
-                                               key=key, shard=shard, columns=columns))
+                                               key=key, shard=shard, columns=columns,
+                                               column_types=column_types))
 
     def _format_selection(self, from_key: Key | None, to_key: Key | None, prefix: Key | None,
                           key: Key | None, shard: tuple[int, int] | None) -> list[str]:
         keys = {"from": from_key, "to": to_key, "prefix": prefix, "key": key}
-        options = [f"--{name}={format_key(self._key_fields, value)}"
+        options = [f"--{name}={self._format_key(value)}"
                    for name, value in keys.items() if value is not None]
         if shard is not None:
             index, count = map(operator.index, shard)
@@ -169,12 +205,18 @@ class SortedOutput:
             options.append(f"--shard={index}/{count}")
         return options
 
+    def _format_key(self, key: Key) -> str:
+        if self._text:
+            return self._text.format_key(key)
+        return format_key(self._key_fields, cast(FixedKey, key))  # It checks the types.
+
     def _start_read(self, options: list[str]) -> tuple[dict[str, Any], Iterator[bytes]]:
         """The constructor has compared the outputs' sources, and has issued their warnings."""
-        process = ReadProcess(["--duplicate-files=keep", "--no-warnings", "--pad-hex",
+        process = ReadProcess(["--duplicate-files=keep", "--no-warnings", "--pad-hex", "--no-header",
                                *self._memory_options, *options], self._pinned_urls)
+        unit_size = max(self._record_size, 1)
         try:
-            chunks = process.read_chunks(MAX_ARRAY_BYTES // self._record_size * self._record_size)
+            chunks = process.read_chunks(MAX_ARRAY_BYTES // unit_size * unit_size)
         except FileNotFoundError as error:
             raise DataLossError(f"an output was deleted after it was opened: {error}") from None
         return process.get_events(), chunks
