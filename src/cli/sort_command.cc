@@ -1,5 +1,6 @@
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/sort_streams.h"
 #include "console/dry_run.h"
 #include "console/job_monitor.h"
 #include "launcher/local_cluster.h"
@@ -38,8 +39,13 @@ void print_memory_notice(const worker::WorkerOptions& worker, const proto::JobSt
 class LocalSort {
  public:
   LocalSort(const CommandOptions& options, proto::JobRequest request,
-            launcher::SortDirectories directories)
-      : options_(options), request_(std::move(request)), directories_(std::move(directories)) {}
+            launcher::SortDirectories directories, bool has_temporary_output,
+            client::SignalStopSource& stop)
+      : options_(options),
+        request_(std::move(request)),
+        directories_(std::move(directories)),
+        has_temporary_output_(has_temporary_output),
+        stop_(stop) {}
 
   Result<console::ExitStatus> run_to_end() {
     Status lock_status;
@@ -50,7 +56,7 @@ class LocalSort {
     }
     is_resumable_ = directories_.has_earlier_state();
     Result<console::ExitStatus> result = lock_status.ok() ? run_processes() : lock_status;
-    if (!is_resumable_) {
+    if (!is_resumable_ || has_temporary_output_) {
       const Status status = directories_.delete_all();
       if (!status.ok()) console::print_warning(get_message(status));
     } else if (result.ok()) {
@@ -123,23 +129,29 @@ class LocalSort {
     // If another job has published the output, an interrupted one of this state still has files.
     is_resumable_ = !monitor.get_job().cleaned_up() || !cancel_unfinished_jobs(client).ok();
     return monitor.report_outcome(status, options_.client.json,
-                                  "Run the same command to resume it.");
+                                  has_temporary_output_ ? "Run the same command to start again."
+                                                        : "Run the same command to resume it.");
   }
 
   const CommandOptions& options_;
   const proto::JobRequest request_;
   launcher::SortDirectories directories_;
-  client::SignalStopSource stop_;
+  const bool has_temporary_output_;
+  client::SignalStopSource& stop_;
   bool is_resumable_ = false;  // Whether the directories may hold an unfinished job.
 };
 
 }  // namespace
 
-Result<console::ExitStatus> run_sort(const CommandOptions& options) {
+Result<console::ExitStatus> run_sort(const CommandOptions& given_options) {
+  CommandOptions options = given_options;
   if (options.job.prepare) {
     return absl::InvalidArgumentError(
         "prepare=true needs a running cluster; use `rangesort submit`");
   }
+  client::SignalStopSource stop;
+  SortStreams streams(stop);
+  RS_RETURN_IF_ERROR(streams.replace_streams(options));
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
   request.set_expected_worker_count(options.worker_count);
   request.set_stops_with_client(true);
@@ -147,7 +159,14 @@ Result<console::ExitStatus> run_sort(const CommandOptions& options) {
       launcher::SortDirectories directories,
       launcher::SortDirectories::locate(request.output_url(), options.worker.scratch_directories,
                                         options.dry_run));
-  return LocalSort(options, std::move(request), std::move(directories)).run_to_end();
+  RS_ASSIGN_OR_RETURN(
+      const console::ExitStatus exit_status,
+      LocalSort(options, std::move(request), std::move(directories), streams.has_output(), stop)
+          .run_to_end());
+  if (exit_status == console::ExitStatus::kSuccess && streams.has_output() && !options.dry_run) {
+    RS_RETURN_IF_ERROR(streams.print_output());
+  }
+  return exit_status;
 }
 
 }  // namespace rangesort::cli

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <regex>
 
 #include "base/text_file.h"
@@ -140,6 +141,10 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     return make_error(kInvalid, "--input or --input-list is required");
   }
   if (options.output_url.empty()) return make_error(kInvalid, "--output is required");
+  if (options.output_url == kStandardStreamName ||
+      std::ranges::count(options.input_urls, kStandardStreamName) > 0) {
+    return make_error(kInvalid, "only `sort` takes - as --input or --output");
+  }
   if (options.range_count != 0 && options.range_size_bytes != 0) {
     return make_error(kInvalid, "--ranges excludes --range-size");
   }

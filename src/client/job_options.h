@@ -49,6 +49,8 @@ struct JobOptions {
   int32_t priority = 0;
 };
 
+inline constexpr std::string_view kStandardStreamName = "-";  // As --input or --output of `sort`.
+
 // Returns `name` if it is a value of --input-format.
 Result<std::string> parse_format_name(const std::string& name);
 

@@ -25,11 +25,6 @@ std::string format_hash(std::string_view text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
-std::string get_temporary_directory() {
-  const char* path = std::getenv("TMPDIR");
-  return path != nullptr && *path != '\0' ? path : "/var/tmp";
-}
-
 // The names are predictable and the parent may be shared.
 bool is_own_directory(const std::string& path) {
   std::error_code ignored;
@@ -58,6 +53,11 @@ Status delete_scratch_directory(const fs::path& path) {
 }
 
 }  // namespace
+
+std::string get_temporary_directory() {
+  const char* path = std::getenv("TMPDIR");
+  return path != nullptr && *path != '\0' ? path : "/var/tmp";
+}
 
 Result<SortDirectories> SortDirectories::locate(const std::string& output_url,
                                                 const std::vector<std::string>& scratch_options,

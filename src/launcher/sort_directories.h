@@ -8,6 +8,9 @@
 
 namespace rangesort::launcher {
 
+// Returns $TMPDIR, or else a directory that is usually on a disk.
+std::string get_temporary_directory();
+
 // The private directories of one `sort`. Their names depend only on the output URL, so the same
 // command finds them again. Not thread-safe.
 class SortDirectories {
