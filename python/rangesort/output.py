@@ -212,8 +212,8 @@ class SortedOutput:
 
     def _start_read(self, options: list[str]) -> tuple[dict[str, Any], Iterator[bytes]]:
         """The constructor has compared the outputs' sources, and has issued their warnings."""
-        process = ReadProcess(["--duplicate-files=keep", "--no-warnings", "--pad-hex", "--no-header",
-                               *self._memory_options, *options], self._pinned_urls)
+        process = ReadProcess(["--duplicate-files=keep", "--no-warnings", "--pad-hex",
+                               "--no-header", *self._memory_options, *options], self._pinned_urls)
         unit_size = max(self._record_size, 1)
         try:
             chunks = process.read_chunks(MAX_ARRAY_BYTES // unit_size * unit_size)

@@ -15,6 +15,7 @@
 #include "dataset/source_table.h"
 #include "output/manifest_warnings.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "storage/url.h"
 
 namespace rangesort::dataset {
@@ -65,7 +66,8 @@ const KnownSource* find_equal_source(const FileFacts& facts) {
 proto::SourceRow make_row(const proto::SourceFile& file, const StandaloneOutput& output) {
   proto::SourceRow row;
   *row.mutable_file() = file;
-  row.set_record_count(file.size_bytes() / output.manifest.record_size);
+  row.set_record_count(
+      proto::count_file_records(file, output::make_record_format(output.manifest)));
   return row;
 }
 

@@ -12,6 +12,7 @@
 #include "dataset/source_table.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "provenance/content_digest.h"
 
 namespace rangesort::dataset {
 namespace {
@@ -115,7 +116,7 @@ class ClaimBuilder {
     auto next = sources.begin();
     for (size_t index = 0; index < pinned_count_ && next != sources.end(); ++index) {
       const Verdict& verdict = verdicts_[index];
-      if (verdict.is_sorted() && files_[index].size_bytes() > 0) break;
+      if (verdict.is_sorted() && !provenance::has_no_records(files_[index])) break;
       if (verdict.kind != Kind::kAlias || verdict.source == nullptr ||
           !is_same_source(verdict.source->id, next->id)) {
         continue;
@@ -136,7 +137,7 @@ class ClaimBuilder {
     std::vector<uint32_t> row_indexes(files_.size());
     for (size_t index = 0; index < files_.size(); ++index) {
       const Verdict& verdict = verdicts_[index];
-      const bool has_records = files_[index].size_bytes() > 0;
+      const bool has_records = !provenance::has_no_records(files_[index]);
       if (index < pinned_count_ && has_records && !is_kept[index] && !verdict.is_sorted()) {
         draft_.dropped_urls.push_back(files_[index].url());
       }
@@ -185,7 +186,7 @@ class ClaimBuilder {
     absl::flat_hash_set<std::string_view> read_urls;
     absl::flat_hash_set<std::pair<uint64_t, uint64_t>> accepted_contents;
     const auto get_content = [](const proto::SourceFile& file) {
-      return std::pair(file.size_bytes(), file.digest().checksum());
+      return provenance::get_content_identity(file);
     };
     absl::flat_hash_map<std::string_view, const PendingFile*> omitted_files;
     for (const PendingFile& pending : view_.partition.pending_files()) {

@@ -3,6 +3,8 @@
 #include "input/content_stream.h"
 #include "input/file_names.h"
 #include "input/record_framing.h"
+#include "input/text_reader.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 #include "storage/extents.h"
 
@@ -34,6 +36,37 @@ Status hash_first_records(const proto::InputFile& file, uint64_t offset_bytes, u
   return status;
 }
 
+// Digests the first records of a text file, and then stops the read.
+class HeadDigester final : public input::TextConsumer {
+ public:
+  Status add_row(const sort::RowContent& row, uint64_t) override {
+    digester_.add_record(row.record, 0);
+    return ++record_count_ < provenance::kHeadRecordCount ? Status() : absl::CancelledError("");
+  }
+  Status end_extent(int, proto::MappedSplit::Content, const Status& status, bool) override {
+    return status;
+  }
+  Hashes take_hashes() {
+    return record_count_ == 0 ? Hashes() : digester_.take_digest().segment_hashes();
+  }
+
+ private:
+  provenance::TextDigester digester_{/*starts_file=*/true};
+  uint32_t record_count_ = 0;
+};
+
+Status hash_first_text_records(const proto::InputFile& file, const proto::RecordFormat& format,
+                               Hashes& hashes) {
+  RS_ASSIGN_OR_RETURN(const text::RecordSyntax syntax, text::RecordSyntax::parse(format));
+  storage::ExtentList extents;
+  *extents.Add() = storage::make_whole_extent(file);
+  std::vector<std::byte> buffer(text::kFileHeadBytes);
+  HeadDigester digester;
+  Status status = input::read_text_extents(extents, syntax, {}, buffer, digester);
+  hashes = digester.take_hashes();
+  return status;
+}
+
 Status fill_head(const std::string& url, const proto::JobRequest& request,
                  proto::ReadableHead& head) {
   RS_ASSIGN_OR_RETURN(proto::InputFile file, storage::pin_file(url));
@@ -43,6 +76,10 @@ Status fill_head(const std::string& url, const proto::JobRequest& request,
                       input::read_content(file, 0, options.header_prefix().size()));
   if (start == options.header_prefix() && !storage::try_skip_header(file, options.header_bytes())) {
     return {};
+  }
+  if (request.has_text_format()) {
+    return hash_first_text_records(file, proto::make_record_format(request),
+                                   *head.mutable_record_hashes());
   }
   const uint32_t record_size = request.record_size();
   RS_RETURN_IF_ERROR(hash_first_records(file, 0, record_size, *head.mutable_record_hashes()));

@@ -10,6 +10,7 @@
 #include "dataset/source_table.h"
 #include "input/file_names.h"
 #include "proto/persistent_state.h"
+#include "proto/record_sizes.h"
 #include "sort/byte_hash.h"
 
 namespace rangesort::dataset {
@@ -173,7 +174,9 @@ Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& vie
 
 template <typename File>
 uint64_t hash_read_conditions(const File& file, const proto::JobRequest& request) {
-  const std::string framing = proto::get_framing(request).SerializeAsString();
+  std::string framing = proto::get_framing(request).SerializeAsString();
+  // The key decides which text records are malformed.
+  if (request.has_text_format()) framing += proto::make_record_format(request).SerializeAsString();
   const bool is_included = input::is_included(request.input_options(), file.url());
   return sort::hash_with_context(
              std::as_bytes(std::span(framing)),

@@ -7,6 +7,7 @@
 
 #include "base/compressed_name.h"
 #include "dataset/input_directories.h"
+#include "provenance/content_digest.h"
 #include "provenance/overlap.h"
 
 namespace rangesort::dataset {
@@ -158,7 +159,7 @@ class ConflictFinder {
     });
     absl::flat_hash_map<std::string_view, std::vector<const FileFacts*>> files_by_name;
     for (FileFacts* const facts : files) {
-      if (facts->file->size_bytes() == 0) continue;
+      if (provenance::has_no_records(*facts->file)) continue;
       std::vector<const FileFacts*>& earlier_files = files_by_name[get_name(facts->file->url())];
       const auto other = std::ranges::find_if(earlier_files, [&](const FileFacts* earlier) {
         return directories_.may_be_copies(get_directory(earlier), get_directory(facts)) &&

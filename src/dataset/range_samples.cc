@@ -31,6 +31,9 @@ Status sample_ranges(const std::string& root_url, const proto::DatasetOutput& ou
     whole.set_url(path);
     whole.set_size_bytes(files[index].size_bytes());
     whole.mutable_digest()->set_checksum(manifest.ranges[index].checksum);
+    if (!manifest.text) continue;
+    whole.mutable_digest()->set_record_count(manifest.ranges[index].record_count);
+    whole.mutable_digest()->set_identity_checksum(manifest.ranges[index].checksum);
   }
   return status;
 }

@@ -7,6 +7,8 @@
 #include <map>
 
 #include "dataset/known_files.h"
+#include "proto/record_sizes.h"
+#include "provenance/content_digest.h"
 #include "provenance/source_matching.h"
 
 namespace rangesort::dataset {
@@ -27,9 +29,15 @@ const KnownSource* find_source(std::span<const KnownSource* const> sources, Stat
   return found == sources.end() ? nullptr : *found;
 }
 
+// Only then is one of two equal files an alias of the other. A copy of text with other line ends
+// could not stand in for its source in a rebuild, whose output must have the recorded checksum.
+bool has_same_bytes(const proto::SourceFile& left, const proto::SourceFile& right) {
+  return left.digest().record_count() == 0 || left.digest().checksum() == right.digest().checksum();
+}
+
 // An empty file may be the start of an upload, so what follows it is no change.
 bool has_changed(const FileFacts& facts) {
-  return facts.previous != nullptr && facts.previous->row.file().size_bytes() > 0 &&
+  return facts.previous != nullptr && !provenance::has_no_records(facts.previous->row.file()) &&
          !has_previous_content(facts);
 }
 
@@ -42,7 +50,9 @@ SourceSet find_held_sources(std::span<const FileFacts> files,
     if (has_previous_content(facts)) {
       sources.insert(facts.previous);
     } else if (!options.keeps_duplicates) {
-      sources.insert(facts.equal_sources.begin(), facts.equal_sources.end());
+      for (const KnownSource* const source : facts.equal_sources) {
+        if (has_same_bytes(*facts.file, source->row.file())) sources.insert(source);
+      }
     }
   }
   return sources;
@@ -58,7 +68,7 @@ Verdict classify_change(const FileFacts& facts, const SourceSet& held_sources,
   if (options.is_expired) return make_pending(PendingFile::EXPIRED);
   if (previous.state == State::kClaimed) return make_pending(PendingFile::CLAIMED, &previous);
   const bool is_overlapping =
-      provenance::compare_sources(*facts.file, previous.row.file()) == Relation::kOverlapping;
+      provenance::compare_sources(*facts.file, previous.row.file()) != Relation::kDifferent;
   const bool is_held = previous.has_other_url || held_sources.contains(&previous);
   // An overlap with old content that no correction of this file can retract is like any other.
   if (previous.is_expired || (is_held && previous.is_foreign)) return {};
@@ -72,13 +82,25 @@ Verdict classify_content(const FileFacts& facts, const SourceSet& retracted_sour
   if (has_previous_content(facts)) {
     return {.kind = Kind::kAlias, .source = facts.previous, .is_moved = facts.is_moved};
   }
-  if (facts.file->size_bytes() == 0) return {};
+  if (provenance::has_no_records(*facts.file)) return {};
   if (const KnownSource* const source = find_source(facts.equal_sources, State::kWithdrawn)) {
     return {.kind = Kind::kAlias, .source = source};
   }
   Verdict verdict;
-  if (const KnownSource* const source = find_source(facts.equal_sources, State::kLive)) {
-    verdict = {.kind = Kind::kAlias, .source = source};
+  const KnownSource* original = nullptr;
+  const KnownSource* variant = nullptr;  // With other line ends.
+  for (const KnownSource* const source : facts.equal_sources) {
+    if (source->state != State::kLive || original != nullptr) continue;
+    if (has_same_bytes(*facts.file, source->row.file())) {
+      original = source;
+    } else if (!retracted_sources.contains(source)) {
+      variant = source;
+    }
+  }
+  if (original != nullptr) {
+    verdict = {.kind = Kind::kAlias, .source = original};
+  } else if (variant != nullptr) {
+    verdict = make_pending(PendingFile::OVERLAPPING, variant);
   } else if (const KnownSource* const claimed = find_source(facts.equal_sources, State::kClaimed)) {
     verdict = make_pending(PendingFile::CLAIMED, claimed);
   } else if (!facts.allows_overlap) {
@@ -104,7 +126,7 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
   std::vector<size_t> file_indexes;
   std::vector<provenance::Source> sources;
   for (size_t index = 0; index < files.size(); ++index) {
-    if (!verdicts[index].is_sorted() || files[index].file->size_bytes() == 0) continue;
+    if (!verdicts[index].is_sorted() || provenance::has_no_records(*files[index].file)) continue;
     sources.push_back({.file = files[index].file,
                        .group_index = static_cast<uint32_t>(sources.size()),
                        .allows_overlap = files[index].allows_overlap});
@@ -117,11 +139,12 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
     Verdict& verdict = verdicts[file_indexes[match_index]];
     if (relation != Relation::kDifferent && options.keeps_duplicates) {
       verdict.kind = Kind::kKeptDuplicate;
-    } else if (relation == Relation::kEqual) {
+    } else if (relation == Relation::kEqual &&
+               has_same_bytes(*sources[match_index].file, *files[earlier_index].file)) {
       verdict = verdicts[earlier_index].is_sorted()
                     ? Verdict{.kind = Kind::kAlias, .earlier_index = earlier_index}
                     : verdicts[earlier_index];
-    } else if (relation == Relation::kOverlapping) {
+    } else if (relation != Relation::kDifferent) {
       verdict = make_pending(PendingFile::OVERLAPPING);
       verdict.earlier_index = earlier_index;
     }
@@ -136,8 +159,9 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
 bool has_previous_content(const FileFacts& facts) {
   if (facts.previous == nullptr) return false;
   const proto::SourceFile& previous = facts.previous->row.file();
-  return (previous.size_bytes() == 0 && facts.file->size_bytes() == 0) ||
-         provenance::compare_sources(*facts.file, previous) == Relation::kEqual;
+  return (provenance::has_no_records(previous) && provenance::has_no_records(*facts.file)) ||
+         (provenance::compare_sources(*facts.file, previous) == Relation::kEqual &&
+          has_same_bytes(*facts.file, previous));
 }
 
 std::vector<Verdict> classify_files(std::span<const FileFacts> files,
@@ -183,7 +207,7 @@ std::vector<Verdict> classify_files(std::span<const FileFacts> files,
 proto::SourceRow make_source_row(proto::SourceFile file, const Verdict& verdict,
                                  const proto::JobRequest& request) {
   proto::SourceRow row;
-  row.set_record_count(file.size_bytes() / request.record_size());
+  row.set_record_count(proto::count_file_records(file, request));
   *row.mutable_file() = std::move(file);
   if (verdict.source != nullptr) *row.mutable_original() = verdict.source->id;
   row.set_is_moved(verdict.is_moved);
@@ -238,8 +262,8 @@ std::vector<proto::Retraction> list_replacements(std::span<const FileFacts> file
     if (verdicts[index].retracts_previous && sources.insert(source).second) {
       retractions.push_back(make_retraction(source->id, source->row, proto::Retraction::REPLACED));
       retractions.back().set_releases_aliases(
-          provenance::compare_sources(*files[index].file, source->row.file()) !=
-          Relation::kOverlapping);
+          provenance::compare_sources(*files[index].file, source->row.file()) ==
+          Relation::kDifferent);
     }
   }
   return retractions;

@@ -12,6 +12,7 @@
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
+#include "provenance/content_digest.h"
 #include "provenance/source_matching.h"
 
 namespace rangesort::dataset {
@@ -77,7 +78,7 @@ class SourceLookup {
     absl::flat_hash_map<uint64_t, absl::InlinedVector<FileFacts*, 1>> files_by_checksum;
     for (FileFacts& facts : result_.files) {
       if (facts.file->digest().checksum() == 0 || has_previous_content(facts)) continue;
-      files_by_checksum[facts.file->digest().checksum()].push_back(&facts);
+      files_by_checksum[get_identity_checksum(facts.file->digest())].push_back(&facts);
     }
     if (files_by_checksum.empty()) return {};
     std::set<SourceKey> keys;
@@ -92,7 +93,7 @@ class SourceLookup {
     RS_ASSIGN_OR_RETURN(const auto rows, read_rows(view_.root_url, keys));
     for (const auto& [key, row] : rows) {
       if (row.has_original() || get_state(key) == State::kReplaced) continue;
-      for (FileFacts* const facts : files_by_checksum[row.file().digest().checksum()]) {
+      for (FileFacts* const facts : files_by_checksum[get_identity_checksum(row.file().digest())]) {
         if (provenance::compare_sources(*facts->file, row.file()) != Relation::kEqual) continue;
         facts->equal_sources.push_back(&add_source(key, row));
       }
@@ -103,7 +104,7 @@ class SourceLookup {
   Status find_overlapping_sources() {
     std::vector<FileFacts*> files;
     for (FileFacts& facts : result_.files) {
-      if (facts.file->size_bytes() > 0 && facts.equal_sources.empty() &&
+      if (!provenance::has_no_records(*facts.file) && facts.equal_sources.empty() &&
           !has_previous_content(facts)) {
         files.push_back(&facts);
       }
@@ -135,8 +136,8 @@ class SourceLookup {
     std::vector<FileFacts*> files;
     for (FileFacts& facts : result_.files) {
       const bool is_new_url =
-          facts.previous == nullptr || facts.previous->row.file().size_bytes() == 0;
-      if (facts.file->size_bytes() > 0 && is_new_url && facts.equal_sources.empty() &&
+          facts.previous == nullptr || provenance::has_no_records(facts.previous->row.file());
+      if (!provenance::has_no_records(*facts.file) && is_new_url && facts.equal_sources.empty() &&
           facts.overlapping_sources.empty()) {
         files.push_back(&facts);
       }

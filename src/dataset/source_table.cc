@@ -44,7 +44,7 @@ std::vector<uint64_t> make_checksum_index(const proto::SourceTable& table,
   std::vector<uint64_t> checksums;
   checksums.reserve(table.rows_size());
   for (const proto::SourceRow& row : table.rows()) {
-    checksums.push_back(row.has_original() ? 0 : row.file().digest().checksum());
+    checksums.push_back(row.has_original() ? 0 : get_identity_checksum(row.file().digest()));
   }
   return checksums;
 }

@@ -49,4 +49,11 @@ Result<std::vector<uint64_t>> read_checksum_index(const std::string& root_url,
 Result<std::vector<UrlIndexEntry>> read_url_index(const std::string& root_url,
                                                   const std::string& table_id);
 
+// Equal for the copies of a file, also with other line ends. `content` is a ContentDigest or a
+// ScanSummary.
+template <typename Content>
+uint64_t get_identity_checksum(const Content& content) {
+  return content.identity_checksum() != 0 ? content.identity_checksum() : content.checksum();
+}
+
 }  // namespace rangesort::dataset

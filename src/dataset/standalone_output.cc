@@ -12,6 +12,7 @@
 #include "output/input_list.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 #include "provenance/legacy_digest.h"
 #include "storage/url.h"
@@ -25,13 +26,13 @@ proto::JobRequest make_job_request(const StandaloneOutput& output) {
   proto::JobRequest request;
   const output::Manifest& manifest = output.manifest;
   request.mutable_input_urls()->Add(manifest.input_urls.begin(), manifest.input_urls.end());
-  request.set_record_size(manifest.record_size);
-  request.set_key(manifest.key);
+  proto::set_record_format(output::make_record_format(manifest), request);
   request.set_columns(manifest.columns);
   request.set_stable(manifest.stable);
   request.set_compression(manifest.compression);
   proto::InputOptions& options = *request.mutable_input_options() = output.options;
   options.clear_excluded_output_urls();
+  options.clear_max_bad_record_count();
   options.clear_transient_exclude_patterns();
   return request;
 }
@@ -172,9 +173,11 @@ std::set<std::string> list_active_patterns(std::span<const StandaloneOutput* con
 
 Result<StandaloneOutput> read_standalone_output(const std::string& url, output::Manifest manifest,
                                                 const StandaloneOutput* first) {
-  if (manifest.text) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "output={} has a text format, which a dataset cannot adopt", url);
+  if (manifest.rejected.record_count > 0) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "output={} has rejected_record_count={}, but a dataset holds only whole files", url,
+        manifest.rejected.record_count);
   }
   StandaloneOutput output{.url = url, .manifest = std::move(manifest)};
   // A pattern does not apply to the directories above the input.
@@ -231,8 +234,9 @@ Result<Sources> read_skipped_copies(const StandaloneOutput& output) {
   for (size_t index = 0; index < files.size(); ++index) {
     if (contents[index]) *files[index] = *std::move(contents[index]);
   }
-  std::erase_if(copies,
-                [](const auto& copy) { return !copy.has_digest() || copy.size_bytes() == 0; });
+  std::erase_if(copies, [](const auto& copy) {
+    return !copy.has_digest() || provenance::has_no_records(copy);
+  });
   return copies;
 }
 

@@ -41,6 +41,8 @@ class DigestConsumer final : public TextConsumer {
   Status add_row(const sort::RowContent&, uint64_t) override { return {}; }
   Status end_extent(int, proto::MappedSplit::Content content, const Status& status, bool) override {
     source_.set_size_bytes(content.size_bytes());
+    source_.set_header_bytes(content.header_bytes());
+    source_.set_trailer_bytes(content.trailer_bytes());
     *source_.mutable_digest() = std::move(*content.mutable_digest());
     return status;
   }
@@ -56,24 +58,30 @@ class DigestConsumer final : public TextConsumer {
 // A record that `max_bytes` cuts short is digested as far as it goes, or rejected.
 Result<proto::SourceFile> digest_text_file(const proto::InputFile& file,
                                            const proto::RecordFormat& format, uint64_t max_bytes,
+                                           const TextReadOptions& options,
                                            const std::stop_token& stop_token) {
   RS_ASSIGN_OR_RETURN(const text::RecordSyntax syntax, text::RecordSyntax::parse(format));
   proto::SourceFile source = proto::make_source_file(file);
   storage::ExtentList extents;
   *extents.Add() = storage::make_whole_extent(file);
-  if (proto::is_compressed(file) || max_bytes < file.size_bytes()) {
+  if (proto::is_compressed(file) ? max_bytes != UINT64_MAX : max_bytes < file.size_bytes()) {
     extents[0].set_size_bytes(max_bytes);
   }
   std::vector<std::byte> buffer(std::min(max_bytes, kBufferBytes));
   DigestConsumer consumer(source, stop_token);
-  RS_RETURN_IF_ERROR(
-      read_text_extents(extents, syntax, {.max_bad_record_count = UINT64_MAX}, buffer, consumer));
+  RS_RETURN_IF_ERROR(read_text_extents(extents, syntax, options, buffer, consumer));
   source.set_size_bytes(std::min(source.size_bytes(), max_bytes));
   provenance::finish_digest(*source.mutable_digest());
   return source;
 }
 
 }  // namespace
+
+Result<proto::SourceFile> read_text_source(const proto::InputFile& file,
+                                           const proto::RecordFormat& format,
+                                           const std::stop_token& stop_token) {
+  return digest_text_file(file, format, UINT64_MAX, {.checks_hashes = true}, stop_token);
+}
 
 Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const proto::InputFile> files,
                                                             const proto::RecordFormat& format,
@@ -89,7 +97,8 @@ Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const prot
           if (fills_window != is_serial) return Status();
           sources[index] =
               format.has_text_format()
-                  ? digest_text_file(files[index], format, max_bytes, stop_token)
+                  ? digest_text_file(files[index], format, max_bytes,
+                                     {.max_bad_record_count = UINT64_MAX}, stop_token)
                   : digest_file(files[index], format.record_size(), max_bytes, stop_token);
           const Status& status = sources[index].status();
           return absl::IsUnavailable(status) || stop_token.stop_requested() ? status : Status();

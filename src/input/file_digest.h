@@ -25,6 +25,12 @@ Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const prot
                                                             uint64_t max_bytes,
                                                             const std::stop_token& stop_token);
 
+// Returns a whole text file with its digest, if it passes the checks of a map that rejects no
+// record.
+Result<proto::SourceFile> read_text_source(const proto::InputFile& file,
+                                           const proto::RecordFormat& format,
+                                           const std::stop_token& stop_token);
+
 // As digest_files, for as many first records as the overlap rule needs to find a file that starts
 // alike. That takes one small request for each file.
 inline Result<std::vector<Result<proto::SourceFile>>> sample_files(

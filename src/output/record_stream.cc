@@ -112,8 +112,9 @@ Status RecordStream::start_read() {
   const uint64_t range_end = files_.get_unit_start(range_index + 1);
   const RangeReader& reader = files_.get_reader(range_index);
 
-  const RecordInterval units = {std::max(read_position_ - range_start, files_.get_header_bytes()),
-                                std::min(read_end_, range_end) - range_start};
+  const uint64_t end = std::min(read_end_, range_end) - range_start;
+  const RecordInterval units = {
+      std::clamp(files_.get_header_bytes(), read_position_ - range_start, end), end};
   RS_ASSIGN_OR_RETURN(const ChunkPlan plan, manifest.text
                                                 ? plan_text_chunk(reader, units, chunk_bytes_)
                                                 : plan_fixed_chunk(reader, units, chunk_bytes_));

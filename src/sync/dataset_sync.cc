@@ -360,11 +360,11 @@ Result<SyncResult> sync_dataset(const SyncOptions& options, const ClusterOptions
   job.input_urls = {options.root_url};
   job.input_list_file.clear();
   job.output_url = options.root_url;
-  RS_ASSIGN_OR_RETURN(const proto::JobRequest request, client::make_job_request(job));
-  if (request.has_text_format()) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "a dataset has only records of fixed width, so --key needs offsets, such as "
-                      "parcel_id=0:20; sort text formats with `sort` or `submit`");
+  RS_RETURN_IF_ERROR(client::make_job_request(job).status());
+  if (job.max_bad_record_count > 0) {
+    return absl::InvalidArgumentError(
+        "--max-bad-records does not apply to a dataset, which holds only whole files; "
+        "--max-bad-files leaves a file pending until it is repaired");
   }
   return DatasetSync(options, cluster_options, stop).sync_dataset();
 }

@@ -53,12 +53,14 @@ Status check_file_sizes(const std::string& url, const output::Manifest& manifest
 
 Status verify_slice(output::OutputFiles& files, uint64_t slice_index) {
   const output::Manifest& manifest = files.get_manifest();
-  const uint64_t total_count = files.get_range_start(manifest.ranges.size());
+  const uint64_t total_count = files.get_unit_start(manifest.ranges.size());
   const uint64_t count = divide_rounding_up(kSliceBytes, uint64_t{manifest.record_size});
   const output::RecordInterval positions{std::min(total_count, slice_index * count),
                                          std::min(total_count, (slice_index + 1) * count)};
   if (positions.get_count() == 0) return {};
-  RS_RETURN_IF_ERROR(files.open_ranges(positions));
+  RS_RETURN_IF_ERROR(files.open_ranges(
+      {files.get_range_start(files.find_unit_range_index(positions.begin)),
+       files.get_range_start(files.find_unit_range_index(positions.end - 1) + 1)}));
   output::RecordStream stream(files, positions, kSliceBytes, /*checks_last_file=*/false);
   while (true) {
     RS_ASSIGN_OR_RETURN(const output::RecordChunk chunk, stream.read_chunk());
@@ -80,7 +82,7 @@ Status check_metadata(const std::string& root_url, CheckedOutput& output) {
     RS_RETURN_IF_ERROR(verify_slice(files, *output.damaged_slice_index));
   }
   output.damaged_slice_index.reset();
-  output.size_bytes = files.get_range_start(manifest.ranges.size()) * manifest.record_size;
+  output.size_bytes = files.get_unit_start(manifest.ranges.size()) * manifest.record_size;
   return {};
 }
 

@@ -16,6 +16,7 @@
 #include "sync/partition_listing.h"
 #include "sync/partition_request.h"
 #include "sync/rebuild_plan.h"
+#include "text/text_schema.h"
 
 namespace rangesort::sync {
 namespace {
@@ -53,11 +54,20 @@ Result<RecordedFiles> list_recorded_files(const dataset::PartitionView& view,
   return recorded;
 }
 
+std::string format_framing(const proto::JobRequest& request) {
+  if (!request.has_text_format()) return fmt::format("record_size={}", request.record_size());
+  const proto::TextFormat& format = request.text_format();
+  const Result<text::TextSchema> schema = text::read_schema(format, request.key());
+  return fmt::format("input_format={} delimiter={} no_header={} null={}",
+                     schema.ok() ? text::get_format_name(schema->options.kind) : "",
+                     format.delimiter(), format.no_header(), format.null_text());
+}
+
 std::string format_options(const proto::JobRequest& request) {
   const proto::InputOptions& options = request.input_options();
-  return fmt::format("key={} record_size={} header_bytes={} header_prefix={} trailer_bytes={}",
-                     request.key(), request.record_size(), options.header_bytes(),
-                     options.header_prefix(), options.trailer_bytes());
+  return fmt::format("key={} {} header_bytes={} header_prefix={} trailer_bytes={}", request.key(),
+                     format_framing(request), options.header_bytes(), options.header_prefix(),
+                     options.trailer_bytes());
 }
 
 // A header of whole records leaves a file well-formed whether or not it is skipped.
@@ -78,7 +88,9 @@ Result<bool> has_same_headers(const dataset::PartitionView& view, const proto::J
 Status check_same_format(const dataset::PartitionView& view, const PartitionTarget& target,
                          const std::stop_token& stop_token) {
   const std::string recorded = format_options(view.partition.request());
-  const std::string given = format_options(target.request);
+  proto::JobRequest given_request = target.request;
+  inherit_text_format(view.partition.request(), given_request);
+  const std::string given = format_options(given_request);
   if (view.partition.request().record_size() == 0 || given == recorded) return {};
   RS_ASSIGN_OR_RETURN(const auto deleted_paths, find_deleted_outputs(view));
   if (std::cmp_equal(deleted_paths.size(), view.partition.outputs_size())) return {};

@@ -4,8 +4,10 @@
 
 #include "base/parallel.h"
 #include "dataset/source_table.h"
+#include "input/file_digest.h"
 #include "input/record_scanner.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 
 namespace rangesort::sync {
@@ -100,6 +102,9 @@ Status make_stop_error() { return absl::CancelledError("the command was interrup
 // Applies the checks of a map, so that the result can be recorded as a map's would.
 Result<proto::SourceFile> read_file(const proto::InputFile& file, const proto::JobRequest& request,
                                     const std::stop_token& stop_token) {
+  if (request.has_text_format()) {
+    return input::read_text_source(file, proto::make_record_format(request), stop_token);
+  }
   const input::RecordFormat format{request.record_size(),
                                    request.input_options().record_terminator()};
   storage::ExtentList extents;

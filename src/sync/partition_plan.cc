@@ -13,6 +13,8 @@
 #include "input/file_names.h"
 #include "input/input_errors.h"
 #include "proto/input_file.h"
+#include "proto/record_sizes.h"
+#include "provenance/content_digest.h"
 #include "storage/url.h"
 #include "sync/partition_request.h"
 #include "sync/pending_update.h"
@@ -79,12 +81,17 @@ class PartitionPlanner {
     const bool keeps_format =
         partition_.is_expired() || std::cmp_less(rebuilt_paths_.size(), partition_.outputs_size());
     plan_.options = merge_requests(target_, partition_, keeps_format);
+    inherit_text_format(view_.snapshot, partition_.name(), plan_.options);
     request_ = make_listing_request(target_, plan_.options, !is_first_);
     request_.set_output_url(storage::join_url(view_.root_url, partition_.name()));
     // The input of an expired partition is usually gone, and is listed only if the command finds
     // it.
     if (partition_.is_expired()) *request_.mutable_input_urls() = target_.request.input_urls();
     RS_ASSIGN_OR_RETURN(listing_, list_partition(view_, request_, cache_, stop_token_));
+    if (listing_.input.format.has_text_format()) {
+      proto::set_record_format(listing_.input.format, plan_.options);
+      proto::set_record_format(listing_.input.format, request_);
+    }
     std::vector<const proto::SkippedFile*> excluded_files;
     for (const proto::SkippedFile& file : listing_.input.provenance.skipped_files()) {
       if (file.reason() == proto::SkippedFile::EXCLUDED) excluded_files.push_back(&file);
@@ -205,7 +212,7 @@ class PartitionPlanner {
         outcome_.pending_files.push_back(
             dataset::make_pending_file(lookup.files, verdicts, index, request_));
       } else if (verdict.retracts_previous || verdict.earlier_index ||
-                 (verdict.is_sorted() && file.size_bytes() > 0)) {
+                 (verdict.is_sorted() && !provenance::has_no_records(file))) {
         outcome_.unsorted_urls.push_back(file.url());
         if (verdict.source == nullptr) continue;
         proto::MovedSource& moved = outcome_.moved_sources.emplace_back();

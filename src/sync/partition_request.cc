@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
+#include "dataset/snapshot.h"
 #include "input/file_names.h"
+#include "proto/record_sizes.h"
 #include "storage/url.h"
+#include "text/text_schema.h"
 
 namespace rangesort::sync {
 namespace {
@@ -46,7 +49,41 @@ bool adds_header_prefix(const proto::InputOptions& recorded, const proto::InputO
          (recorded.header_bytes() == 0 || recorded.header_bytes() == given.header_bytes());
 }
 
+Result<text::TextOptions> get_canonical_options(const proto::TextFormat& message,
+                                                std::string_view key) {
+  RS_ASSIGN_OR_RETURN(const text::TextSchema schema, text::read_schema(message, key));
+  RS_ASSIGN_OR_RETURN(const text::TextFormat format, text::TextFormat::parse(schema.options));
+  return format.get_canonical_options();
+}
+
 }  // namespace
+
+void inherit_text_format(const proto::JobRequest& recorded, proto::JobRequest& request) {
+  proto::TextFormat message = request.text_format();
+  if (!request.has_text_format() || message.column_count() > 0) return;
+  if (message.kind() == proto::TextFormat::BY_EXTENSION) {
+    message.set_kind(recorded.text_format().kind());
+  }
+  const auto options = get_canonical_options(message, request.key());
+  if (options.ok() && options == get_canonical_options(recorded.text_format(), recorded.key())) {
+    proto::set_record_format(proto::make_record_format(recorded), request);
+  }
+}
+
+void inherit_text_format(const proto::DatasetSnapshot& snapshot, const std::string& partition_name,
+                         proto::JobRequest& request) {
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    if (partition.name() == partition_name || partition.outputs().empty()) continue;
+    inherit_text_format(partition.request(), request);
+  }
+  // A rebuild lists no recorded file, and may change how those are sorted but not their columns.
+  const proto::Partition* const own = dataset::find_partition(snapshot, partition_name);
+  if (own == nullptr || own->outputs().empty() || !own->request().has_text_format()) return;
+  proto::JobRequest recorded = own->request();
+  recorded.set_key(request.key());
+  recorded.mutable_text_format()->set_null_text(request.text_format().null_text());
+  inherit_text_format(recorded, request);
+}
 
 proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Partition& partition,
                                  bool keeps_format) {

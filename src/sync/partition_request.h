@@ -14,6 +14,14 @@ namespace rangesort::sync {
 proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Partition& partition,
                                  bool keeps_format);
 
+// Gives a text `request` the kind and the columns of `recorded`, if it has none of its own and the
+// same options.
+void inherit_text_format(const proto::JobRequest& recorded, proto::JobRequest& request);
+
+// As above, from the partitions of `snapshot`, so that all can be read together.
+void inherit_text_format(const proto::DatasetSnapshot& snapshot, const std::string& partition_name,
+                         proto::JobRequest& request);
+
 // Removes the patterns that `partition` has not recorded, and that skip none of `skipped_files`.
 void drop_unused_exclusions(const proto::Partition& partition,
                             std::span<const proto::SkippedFile* const> skipped_files,

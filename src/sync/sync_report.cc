@@ -104,7 +104,11 @@ proto::JobStatus describe_first_output(const proto::Partition& partition,
   job.set_progress(1);
   job.set_cleaned_up(true);
   job.set_output(storage::join_url(root_url, output.path()));
-  job.set_input_bytes(output.totals().record_count() * partition.request().record_size());
+  if (partition.request().has_text_format()) {
+    job.set_record_count(output.totals().record_count());
+  } else {
+    job.set_input_bytes(output.totals().record_count() * partition.request().record_size());
+  }
   job.set_submit_unix_ms(output.commit_unix_ms());
   return job;
 }

@@ -57,7 +57,7 @@ Status add_recorded_contents(const dataset::Log& log, VerifiedInput& input) {
     }
     for (const proto::PendingFile& pending : partition.pending_files()) {
       if (pending.file().has_digest()) {
-        input.other_checksums.insert(pending.file().digest().checksum());
+        input.other_checksums.insert(dataset::get_identity_checksum(pending.file().digest()));
       }
     }
   }
@@ -117,7 +117,8 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
     output::clear_file_lists(*manifest);
     std::ranges::move(output::get_manifest_warnings(output.url, *manifest),
                       std::back_inserter(report.warnings));
-    last_manifest = *std::move(manifest);
+    // An empty output of CSV may have no columns.
+    if (!last_manifest || manifest->record_count > 0) last_manifest = *std::move(manifest);
   }
   for (const proto::Partition* partition : selection.list_partitions()) {
     for (const proto::PendingFile& pending : partition->pending_files()) {

@@ -20,6 +20,8 @@
 namespace rangesort::tools {
 namespace {
 
+using dataset::get_identity_checksum;
+
 // Returns the components of `url` before the first one with a glob character.
 std::string get_literal_prefix(const std::string& url) {
   const size_t offset = url.find_first_of(input::kGlobCharacters);
@@ -158,11 +160,6 @@ Status take_listed_files(const output::InputList& list, uint32_t record_size,
   return {};
 }
 
-// Equal for copies of a file. `content` is a ContentDigest or a ScanSummary.
-uint64_t get_identity_checksum(const auto& content) {
-  return content.identity_checksum() != 0 ? content.identity_checksum() : content.checksum();
-}
-
 // Returns for each file whether it is recorded for another output, or as omitted.
 std::vector<bool> find_recorded_files(const VerifiedInput& input,
                                       std::span<const proto::ScanSummary> summaries) {
@@ -175,8 +172,9 @@ std::vector<bool> find_recorded_files(const VerifiedInput& input,
     if (!summaries[index].corruption().empty()) {
       is_recorded[index] = input.omitted_names.contains(storage::get_base_name(file->url()));
     } else if (!unmatched_checksums.extract(checksum) && summaries[index].record_count() > 0) {
-      is_recorded[index] = input.other_checksums.contains(checksum) ||
-                           input.recorded_copies.contains({file->url(), checksum});
+      is_recorded[index] =
+          input.other_checksums.contains(get_identity_checksum(summaries[index])) ||
+          input.recorded_copies.contains({file->url(), checksum});
     }
   }
   return is_recorded;

@@ -44,7 +44,8 @@ def test_streams_and_files_are_combined(cluster, storage, start_sort):
     assert finish_sort(start_sort(*options, "--output", "-"), second)[0] == expected
     finish_sort(start_sort(*options, "--output", storage.get_url("output")), second)
     assert cluster.run_command("read", storage.get_url("output")).stdout == expected
-    process = start_sort("--input", storage.get_url("output"), "--key", KEYS["csv"], "--output", "-")
+    process = start_sort("--input", storage.get_url("output"), "--key", KEYS["csv"],
+                         "--output", "-")
     assert finish_sort(process, b"")[0] == expected
 
 

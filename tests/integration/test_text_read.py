@@ -222,11 +222,3 @@ def test_damage_fails_a_read_after_only_whole_correct_records(cluster, storage, 
             decoded = csv.reader(io.StringIO(result.stdout.decode(), newline=""))
             assert b"".join(encode_row("csv", row) for row in decoded) == result.stdout
         storage.write_file(path, content)
-
-
-def test_datasets_refuse_text(cluster, storage):
-    storage.write_file("input/d1/a.csv", b"k\n1\n")
-    result = cluster.run_command("dataset", "sync", "--input", storage.get_url("input/{partition}"),
-                                 "--output", storage.get_url("root"), "--key", "k",
-                                 expected_status=2)
-    assert "only records of fixed width" in result.stderr and not storage.list_files("root")
