@@ -44,6 +44,7 @@ s/GB, and the shuffle from 18.2% to 14.9% of the input. LZ4 remains for rows and
 - Learning from a whole block takes 2 ms. The sample is at most 1/512 of a run.
 - **Failed:** a dictionary in one pass, with a branch for a new value. It has fewer instructions, and
   was 10 to 30% slower even for 32 values.
+- **Failed:** AVX2 copies of the loops, and CRC32 as the hash: within 3% of the same time.
 - Bit planes with a prefix code were not built: their prototype lost on `depot-files`.
 
 ## Output
