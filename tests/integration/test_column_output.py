@@ -121,3 +121,13 @@ def test_dataset_has_late_files_corrections_and_copies_of_ranges(cluster, storag
     dataset.run_sync(expected_status=4)
     assert list_pending_files(dataset) == [("day/copy.dat.rscol", "overlapping")]
     dataset.check_records([corrected, second, late])
+
+
+def test_text_is_refused(cluster, storage):
+    storage.write_file("input/a.csv", b"id\n1\n")
+    cluster.start(1)
+    result = cluster.run_command(
+        "submit", *cluster.get_coordinator_option(), "--input", storage.get_url("input"),
+        "--output", storage.get_url("output"), "--input-format", "csv", "--key", "id",
+        *COLUMNS_OPTIONS, expected_status=2)
+    assert "compression=columns needs records of fixed width" in result.stderr
