@@ -212,6 +212,19 @@ def test_largest_records_fit_a_worker_of_256_mib(cluster, storage, suffix, compr
     check_peak_memory(workers, 256 * MIB)
 
 
+@pytest.mark.parametrize("suffix, compress", COMPRESSORS[:3])
+def test_record_limit_is_independent_of_the_input_compression(cluster, storage, suffix, compress):
+    records = [b"%d,%d\n" % (number % 97, number) for number in range(600_000)]
+    records.insert(500_000, b"5," + b"a" * 800_000 + b"\n")
+    storage.write_file(f"input/a.csv{suffix}", compress(b"k,v\n" + b"".join(records)))
+    job = TextJob(storage, sorted(records, key=lambda record: int(record[:record.index(b",")])),
+                  b"k,v\n", options=("--key", "k:int", "--compression", "zstd"))
+    workers = cluster.start(1, memory="16MiB")
+    cluster.run_job(job)
+    check_text_output(job)
+    check_peak_memory(workers, 16 * MIB)
+
+
 def test_keys_that_agree_in_their_first_kib_share_a_range(cluster, storage):
     generator = random.Random(2)
     lines = [b"%s%x\n" % (b"p" * 2000, generator.getrandbits(40)) for _ in range(12_000)]
