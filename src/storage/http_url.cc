@@ -7,6 +7,11 @@
 
 namespace rangesort::storage {
 
+HttpUrl make_https_url(const std::string& host) {
+  net::Address address{host, 443};
+  return {.address = std::move(address), .host_header = host, .target = "/"};
+}
+
 Result<HttpUrl> parse_http_url(std::string_view variable_name, const std::string& url) {
   const std::string lower_case_url = absl::AsciiStrToLower(url);
   absl::string_view rest = lower_case_url;

@@ -15,6 +15,9 @@ struct HttpUrl {
   std::string target;  // The path and query; "/" if the URL has none.
 };
 
+// Returns https://HOST/.
+HttpUrl make_https_url(const std::string& host);
+
 // Parses http[s]://HOST[:PORT][/PATH], the value of `variable_name`. Errors are kInvalidArgument
 // and never quote a password.
 Result<HttpUrl> parse_http_url(std::string_view variable_name, const std::string& url);

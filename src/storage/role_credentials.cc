@@ -203,10 +203,9 @@ Result<S3Credentials> assume_role(const AwsEnvironment& environment, const std::
   RS_RETURN_IF_ERROR(
       environment.get_choice("AWS_STS_REGIONAL_ENDPOINTS", "sts_regional_endpoints", {"regional"})
           .status());
-  const std::string host = get_amazon_sts_host(region, variant);
+  const HttpUrl url = custom_url.value_or(make_https_url(get_amazon_sts_host(region, variant)));
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
-                      ServiceClient::create(environment, "the token service",
-                                            custom_url.value_or(HttpUrl{true, {host, 443}, host})));
+                      ServiceClient::create(environment, "the token service", url));
   // The token is rotated, so it is read for each request.
   RS_ASSIGN_OR_RETURN(const std::string token, read_settings_file(identity.token_path));
   const std::string form = format_query(

@@ -71,8 +71,7 @@ Status read_encryption_headers(S3Settings& settings) {
 }  // namespace
 
 S3Endpoint S3Settings::get_endpoint(const std::string& bucket) const {
-  const std::string host = get_amazon_s3_host(region, variant);
-  const HttpUrl url = custom_endpoint.value_or(HttpUrl{true, {host, 443}, host});
+  const HttpUrl url = custom_endpoint.value_or(make_https_url(get_amazon_s3_host(region, variant)));
   // The wildcard certificate covers one lower-case DNS label.
   const bool is_label =
       has_only_alphanumerics_or(bucket, "-") && bucket == absl::AsciiStrToLower(bucket);
