@@ -28,7 +28,7 @@ HEADs and the listings that a leader needs between two leases keep a limit of 0.
 | Before | 16.9, 16.8, 17.7 | 40.8, 32.4, 36.7 | 2.18 | 9.0 and 22.2 |
 | After | 16.9, 17.0, 17.4 | 17.2, 18.5, 17.6 | 1.03 | 9.0 and 9.4 |
 
-Hedges added 1% to the requests with the tail, and none without it. An earlier single run took 23.5 s against 17.1 s (1.37): its one write in the tail delayed the reduce phase by 4.7 s.
+Hedges added 1% to the requests with the tail, and none without it. Of nine other runs with the tail, six took 16.6 to 17.8 s, and three took 21.0, 21.5 and 23.5 s (1.23, 1.26 and 1.38 times 17.0 s). Each of the three had one write in the tail, and one phase that was about 4.7 s longer: commit, map and reduce. The requests were not traced.
 
 ## Writes
 
