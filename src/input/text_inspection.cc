@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/refusal_reason.h"
 #include "input/file_names.h"
 #include "input/text_layout.h"
 #include "proto/input_file.h"
@@ -32,7 +33,9 @@ Result<proto::TextFormat::Kind> choose_kind(const Files& files, const InputSelec
   }
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
   RS_RETURN_IF_ERROR(selection.refusals.get_status());
-  return absl::InvalidArgumentError("no input file shows the format; set --input-format");
+  return attach_reason(
+      absl::InvalidArgumentError("no input file shows the format; set --input-format"),
+      kReasonNoFiles);
 }
 
 // Passes over a bad file, which the caller's checks or its map report.

@@ -14,6 +14,8 @@ namespace {
 
 // Keeps a disk or an object store busy. Merged streams share it in proportion to their sizes.
 constexpr uint64_t kReadAheadBytes = 48 * kMiB;
+// With fewer chunks, cores are idle behind the slowest one. See journal/text-readers.md.
+constexpr uint64_t kCompressedTextReadAheadBytes = 128 * kMiB;
 constexpr uint64_t kMinStreamReadAheadBytes = 2 * kMiB;
 // Lowers that minimum for many outputs. A stream reads whole blocks in any case.
 constexpr uint64_t kMaxTotalReadAheadBytes = 128 * kMiB;
@@ -138,7 +140,9 @@ Status OutputReader::read_records(const RecordSelection& selection,
   const uint64_t read_ahead_bytes = max_read_ahead_bytes_ / (merges_rows ? 2 : 1);
   const uint64_t min_share_bytes =
       std::clamp(read_ahead_bytes / outputs_.size(), kKiB, kMinStreamReadAheadBytes);
-  const uint64_t shared_bytes = std::min(kReadAheadBytes, read_ahead_bytes);
+  const bool is_compressed_text = format_.is_text() && outputs_[0].manifest.is_compressed();
+  const uint64_t shared_bytes = std::min(
+      is_compressed_text ? kCompressedTextReadAheadBytes : kReadAheadBytes, read_ahead_bytes);
   std::vector<RecordStream> streams;
   streams.reserve(intervals.size());
   for (size_t index = 0; index < intervals.size(); ++index) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "base/refusal_reason.h"
 #include "dataset/source_table.h"
 #include "input/file_digest.h"
 #include "input/record_scanner.h"
@@ -147,6 +148,10 @@ Result<PartitionListing> list_partition(const dataset::PartitionView& view,
                        }});
   RS_RETURN_IF_ERROR(log_status);  // The listing would make a damaged table a refusal.
   if (stop_token.stop_requested()) return make_stop_error();
+  // Only an output without records would need the format that no file shows.
+  if (get_attached_reason(input.status()) == kReasonNoFiles && !request.allow_empty()) {
+    input = input::InputListing{.is_complete = true};
+  }
   RS_ASSIGN_OR_RETURN(listing.input, std::move(input));
   return listing;
 }

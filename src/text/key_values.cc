@@ -70,8 +70,11 @@ Result<KeyInterval> parse_key_values(const TextFormat& format, std::string_view 
     const std::string_view value = scanner.decode_field(record, index, buffer);
     const bool is_last = index + 1 == scanner.get_field_count();
     const bool is_quoted = record[scanner.get_field_offset(index)] == '"';
-    const bool is_start = is_prefix && is_last && field.order.type == sort::ValueType::kText;
-    const bool has_value = is_start || !is_null(format, field, value, is_quoted);
+    const bool spells_null = is_null(format, field, value, is_quoted);
+    // An empty text, or that of --null, may also start other texts. JSON's null is no text.
+    const bool is_start = is_prefix && is_last && field.order.type == sort::ValueType::kText &&
+                          !(spells_null && format.kind == FormatKind::kJsonLines && !value.empty());
+    const bool has_value = is_start || !spells_null;
     const Status status =
         sort::append_key_field(field.order, has_value ? std::optional(value) : std::nullopt, key);
     if (!status.ok()) {

@@ -91,6 +91,7 @@ def test_late_files_copies_corrections_and_withdrawals(cluster, storage, format_
 
 def test_first_partition_fixes_the_columns(cluster):
     dataset = TextDataset(cluster)
+    dataset.write_content("d0/_empty", b"")
     a = dataset.deliver_rows("d1/a")
     dataset.run_sync()
     reordered = b"depot,note,weight\r\nd1,x,5\r\n"

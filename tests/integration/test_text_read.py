@@ -123,6 +123,18 @@ def test_line_is_not_its_continuation(cluster, storage):
         b"".join(records) for _, records in itertools.groupby(job.sorted_records)]
 
 
+def test_null_of_json_is_no_text(cluster, storage):
+    records = [b'{"k":""}\n', b'{"k":"null"}\n', b'{"k":"nulled"}\n', b'{"k":null}\n']
+    storage.write_file("input/a.jsonl", b"".join(records))
+    job = TextJob(storage, records, options=("--key", "k"))
+    cluster.start(1)
+    cluster.run_job(job)
+    for option, key, start, end in [("--key", '""', 0, 1), ("--key", '"null"', 1, 2),
+                                    ("--key", "null", 3, 4), ("--prefix", '""', 0, 3),
+                                    ("--prefix", '"null"', 1, 3), ("--prefix", "null", 3, 4)]:
+        assert read_output(cluster, job, option, key).stdout == b"".join(records[start:end])
+
+
 @pytest.mark.parametrize("format_name", EXTENSIONS)
 def test_keys_of_ranges_select_their_first_and_last_records(cluster, storage, format_name):
     generator = random.Random(format_name)
