@@ -6,7 +6,7 @@ from support.inputs import InputTree
 
 URLS = ["s3:/bucket/out", "S3:bucket/out", "s3//bucket/out", "s3:\\bucket\\out", "-", "gs:/b/out",
         "host:/data/out", "C:\\out", "./s3:/bucket/out", "{directory}/s3://bucket/out",
-        "host:out", "me@node_01.example:sorted/2027-03-01", "node01:2027-03-01", "host:~/out",
+        "host:out", "me@host_01.example:sorted/2027-03-01", "host01:2027-03-01", "host:~/out",
         "10.0.0.12:22/out", "minio:9000/bucket", "[::1]:out", "host:*.dat"]
 SORT = ["sort", "--key", "0:20", "--workers", "1", "--memory", "32MiB"]
 COMMANDS = [[*SORT, "--input", "../in", "--output"], [*SORT, "--output", "../out", "--input"],
