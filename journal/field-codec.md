@@ -58,6 +58,13 @@ s/GB, and the shuffle from 18.2% to 14.9% of the input. LZ4 remains for rows and
 | `telemetry-files` | 5.14 | 2.92 | 8.2 | 1.19 |
 | `message-files` | 7.64 | 2.88 | 17.7 | 1.94 |
 
+The main job with 4 GB on 8 cores of that Xeon, clang 14, three alternating runs after one to warm up:
+
+| Output | Stored | Wall s | Workers' CPU s/GB | MinIO's |
+|---|---|---|---|---|
+| zstd | 9.7% | 4.00, 4.33, 3.95 | 4.63, 4.58, 4.61 | 0.75 |
+| columns | 5.8% | 3.59, 3.99, 3.81 | 4.24, 4.20, 4.25 | 0.61 |
+
 It is not the default, because `zstd -d` cannot read it. The files keep the seek table of zstd, and may
 hold zstd frames. So incompressible records need no second writer, and one decoder of frames serves
 every reader and the input path. A skippable frame would have made `zstd -d` print nothing and succeed.
