@@ -37,5 +37,5 @@ The zstd read was furthest from its limit: 12 chunks, consumed in order, kept 5 
 
 ## Open
 
-- `read --memory` does not count a record above the chunk size, or that the row of a very short record is several times its size.
+- `read --memory` does not count a record above the chunk size.
 - `read` converts no text format to another.

@@ -7,6 +7,7 @@
 #include "base/sizes.h"
 #include "base/units.h"
 #include "output/manifest.h"
+#include "sort/row.h"
 #include "text/record_defect.h"
 
 namespace rangesort::output {
@@ -136,8 +137,10 @@ Status OutputReader::read_records(const RecordSelection& selection,
   uint64_t unit_count = 0;
   for (const RecordInterval& interval : units) unit_count += interval.get_count();
   const bool merges_rows = format_.is_text() && intervals.size() > 1;
-  // The rows of a chunk take more memory than its records.
-  const uint64_t read_ahead_bytes = max_read_ahead_bytes_ / (merges_rows ? 2 : 1);
+  // A row has a header and a key beside its record.
+  const uint64_t memory_factor =
+      merges_rows ? 2 + 2 * sort::kRowHeaderBytes * count_records(intervals) / unit_count : 1;
+  const uint64_t read_ahead_bytes = max_read_ahead_bytes_ / memory_factor;
   const uint64_t min_share_bytes =
       std::clamp(read_ahead_bytes / outputs_.size(), kKiB, kMinStreamReadAheadBytes);
   const bool is_compressed_text = format_.is_text() && outputs_[0].manifest.is_compressed();

@@ -51,7 +51,7 @@ std::string format_decimal(std::string_view bytes, bool is_integer) {
   } else if (zero_count >= 0) {
     digits.append(zero_count, '0');
   } else if (exponent > 0) {
-    digits.insert(exponent, ".");
+    digits = fmt::format("{}.{}", digits.substr(0, exponent), digits.substr(exponent));
   } else {
     digits = "0." + std::string(-exponent, '0') + digits;
   }

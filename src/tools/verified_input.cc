@@ -143,7 +143,7 @@ Status add_aliases(const output::InputList& list, VerifiedInput& input) {
 
 // --exclude skips a named file for any directory above it, although the job may have sorted that
 // directory. Moves the named files that the job read from `options` to `input`.
-Status take_listed_files(const output::InputList& list, uint32_t record_size,
+Status take_listed_files(const output::InputList& list, const output::Manifest& manifest,
                          VerifyOptions& options, VerifiedInput& input, VerifyReport& report) {
   std::set<std::string> named_urls(options.input_urls.begin(), options.input_urls.end());
   for (const proto::InputFile& listed_file : list.files) {
@@ -152,7 +152,7 @@ Status take_listed_files(const output::InputList& list, uint32_t record_size,
       continue;
     }
     named_urls.erase(listed_file.url());
-    const Result<proto::InputFile> file = pin_listed_input(listed_file, record_size);
+    const Result<proto::InputFile> file = pin_listed_input(listed_file, manifest);
     RS_RETURN_IF_ERROR(record_problem(file.status(), report));
     if (file.ok()) input.files.emplace_back(*file);
   }
@@ -213,7 +213,7 @@ Status record_problem(const Status& status, VerifyReport& report) {
 }
 
 Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
-                                          uint32_t record_size) {
+                                          const output::Manifest& manifest) {
   Result<proto::InputFile> file = storage::pin_file(listed_file.url());
   if (absl::IsNotFound(file.status())) {
     return make_error(StatusCode::kDataLoss,
@@ -231,7 +231,8 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
   }
   if (file.ok() &&
       (!storage::try_skip_header(*file, listed_file.header_bytes(), listed_file.trailer_bytes()) ||
-       file->size_bytes() != listed_file.size_bytes() || file->size_bytes() % record_size != 0)) {
+       (!manifest.text && file->size_bytes() != listed_file.size_bytes()) ||
+       file->size_bytes() % manifest.record_size != 0)) {
     return make_error(StatusCode::kDataLoss, "input file={} changed: size_bytes={}, was {}",
                       file->url(), file->size_bytes(), listed_file.size_bytes());
   }
@@ -302,7 +303,7 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   RS_RETURN_IF_ERROR(add_aliases(*list, input));
   add_skipped_copies(*list, input);
   VerifyOptions other_options = options;
-  RS_RETURN_IF_ERROR(take_listed_files(*list, manifest.record_size, other_options, input, report));
+  RS_RETURN_IF_ERROR(take_listed_files(*list, manifest, other_options, input, report));
   // A merge inherits more omitted files than it may omit. Any other bad file is a problem below.
   list->options.set_max_bad_file_count(
       std::max<uint64_t>(list->options.max_bad_file_count(), manifest.omitted_files.size()));

@@ -37,9 +37,9 @@ struct VerifiedInput {
 Status record_problem(const Status& status, VerifyReport& report);
 
 // Returns the present version of a file of an input list. The version is not compared: a copied or
-// touched file is judged by its content.
+// touched file is judged by its content. So is a text file of another size.
 Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
-                                          uint32_t record_size);
+                                          const output::Manifest& manifest);
 
 // Adds a problem for each output in the input `list` that its dataset has superseded since. Its
 // files stay until a vacuum, but are no longer the dataset's records.

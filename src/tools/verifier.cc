@@ -85,7 +85,11 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
   std::vector<uint8_t> is_absent(listed_files->files.size());
   const auto pin_input = [&](size_t index) -> Result<proto::InputFile> {
     const proto::InputFile& listed_file = listed_files->files[index];
-    Result<proto::InputFile> file = pin_listed_input(listed_file, manifest.record_size);
+    // In a dataset, the records that follow a lone header are a late file.
+    if (options.allows_absent_input && manifest.text && listed_file.digest().record_count() == 0) {
+      return proto::InputFile();
+    }
+    Result<proto::InputFile> file = pin_listed_input(listed_file, manifest);
     is_absent[index] = !file.ok() && options.allows_absent_input &&
                        absl::IsNotFound(storage::pin_file(listed_file.url()).status());
     return is_absent[index] ? proto::InputFile() : file;

@@ -119,10 +119,20 @@ def test_files_with_only_a_header_are_empty(cluster):
     b = dataset.deliver_rows("d1/b")
     dataset.run_sync()
     dataset.check_rows([a, b])
+    assert dataset.verify_records()["input_record_count"] == 600
     dataset.deliver_rows("d1/a", [])
     dataset.run_sync(*REPLACE)
     dataset.check_rows([b])
     dataset.verify_records()
+
+
+def test_file_that_is_sent_again_with_a_byte_order_mark_is_unchanged(cluster):
+    dataset = TextDataset(cluster)
+    a = dataset.deliver_rows("d1/a")
+    dataset.run_sync()
+    dataset.write_content("d1/a.csv", b"\xef\xbb\xbf" + encode_rows("csv", a)[:-2])
+    dataset.run_sync()
+    assert dataset.verify_records()["input_record_count"] == 300
 
 
 def test_copy_with_other_line_ends_is_never_sorted_twice(cluster):
