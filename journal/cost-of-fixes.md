@@ -72,3 +72,32 @@ The same method and machine, with 1.2 and 0bd4856. The files on disk were writte
 | `read` of 200 outputs of 100 KB on MinIO | 0.38, 0.35, 0.38 | 0.45, 0.42, 0.45 | 1.18 |
 
 No single fix was timed. The outputs of the last row are too small to show the smaller requests of bug 80. Nothing was timed on VMs, so the four hours for 40 TB rest on the figures of 1.2 and on the projection.
+
+## Release 2.0
+
+Medians of three alternating runs on 8 cores of a busy Xeon VM, with 8 workers. The input is depot files on ext4, over a minute old, and the outputs are in tmpfs. The target is the time of 1.2 plus one read of the output. Wall seconds, as 1.2 / now:
+
+| Command | 1 MB | 1 GB | 100,000 files |
+|---|---|---|---|
+| `sort` | 0.039 / 0.052 | 0.64 / 0.61 | 3.81 / 4.26 |
+| First `dataset sync`, which 1.2 lacks | 0.090 | 0.67 | 6.34 |
+| `read` | 0.004 / 0.008 | 0.090 / 0.068 | 0.028 / 0.030 |
+| `verify` | 0.004 / 0.008 | 0.18 / 0.13 | 2.61 / 3.24 |
+| `verify --output-only` | 0.005 / 0.007 | 0.14 / 0.09 | 0.99 / 1.16 |
+| Python `read_arrays` | 0.15 / 0.17 | 0.53 / 0.83 | 0.23 / 0.25 |
+
+Only the commands on 1 GB meet it, except the Python reader. 20 GB was not timed. The sort of small files took 1.56 times as long as in 1.2 before these changes, and takes 1.12 times now:
+
+| Change | CPU time that it addressed, of about 9 s |
+|---|---|
+| `normalize_url` first tries one `openat2` without symbolic links, instead of a `readlink` for each component | 2.4 s, most of it in the maps |
+| From 32 subdirectories, six threads read them ahead of the walk | 0.45 s of each of three listings. It raises the CPU time. |
+| The input list is written as text, not through JSON values | 0.5 s |
+| Failed: six threads for those JSON values | They waited for the coordinator's one malloc arena, and the commit took longer. |
+
+What stands in the way:
+
+- With small files the coordinator works serially: three listings, a fourth in `dataset sync`, and 1.2 s in which it unpacks the list of files about ten times.
+- `verify` parses the input list twice, for 0.9 s each.
+- Every command spends 3 to 4 ms more than 1.2 on its start. Much of a flat profile is the declaration of options.
+- The Python reader gets its records through a pipe, whose lock keeps writer and reader from copying at once. A socket pair took 0.37 s instead of 0.44 for 1 GB, and was not adopted.

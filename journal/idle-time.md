@@ -76,3 +76,16 @@ their store caches differed, so the wall times cannot be compared.
 
 The larger read cache (`read-cache-size.md`) therefore did not raise the mean read on VMs. Half of those reads
 were disk probes: `read-cache-probes.md`.
+
+## One machine, release 2.0
+
+20 GB of gzip files to zstd on 32 Zen 3 vCPUs, with a worker killed: one run of 4.82 s. The cores' work, with the store's, is 3.7 s. None of these waits was shortened.
+
+| Wait | Seconds | Why it stays |
+|---|---|---|
+| The plan waits until no worker has joined for 300 ms | 0.19 | Only a new cluster pays it. A plan for the first few workers would cost more. |
+| Listing, and maps that wait for the sample's cuts | 0.06; about 0.1 | Without cuts, a quarter of the runs would have blocks that every reducer divides. Not tried. |
+| The largest streams | About 0.3 | [long-streams.md](long-streams.md) |
+| Four rounds of rebalancing, and the seal | 0.09 | |
+| The read-back, at half of the cores | 0.16 | [read-back.md](read-back.md) |
+| Check, publication and cleanup | 0.14 | Each step is a request that follows the previous one. |

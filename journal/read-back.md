@@ -14,8 +14,10 @@ The last 7 s were one slow host.
 | Compare a hash of the stored bytes, in aligned requests of 32 MiB | 20 GB of zstd output on 32 cores: the commit takes 0.22 s, and took 0.95 on another day |
 | Divide the last reads among hosts by speed (`HostBalancer`) | At most 0.8 s in the simulator's scenarios; not measured on VMs |
 | Read on idle hosts during the last reduces | Simulated jobs end 0 to 12% sooner, typically 1.5%; with a slow store 3.6% later |
-| `--trust-upload-checksums`, off by default | The rest of the read: 1.5 of 10 s for 20 GB of raw output |
+| `--trust-upload-checksums`, off by default | Raw to raw, 2 GB on 8 cores with a worker killed: 3.37 (worst 3.48) to 2.99 (3.14) s in three alternating runs; 160f1cec took 3.84 (3.97) |
 | Wait for 256 KiB of a reply (`SO_RCVLOWAT`), and send a chunk's header with its data | Raw to raw, 2 GB: 4.11 (worst 4.25) to 4.00 (4.07) CPU s/GB in four alternating runs |
+
+With the first three, the read-back on 128 VMs takes 3.2 s.
 
 **The hash** is the block digest of the bytes as stored. For raw output the reducer has it already.
 For zstd it covers each frame as the encoder returned it, so the read still finds a fault in the

@@ -60,6 +60,23 @@ Sort and gather, then the merge of 250 slices, as before / AVX2 / AVX-512. The s
 With AVX2, `mixed-keys` took twice the tree's time at 16 slices, so a key with a word of several loads
 keeps the tree up to 400 slices. Every key keeps it up to 16, where `uniform` takes 27 against 34.
 
+`sort` of 400 MB of each of the 20 distributions of `bench/skew.py`, on 4 workers of 256 MiB and 8 of
+16 MiB, took 0.71 to 0.97 of the time of 160f1cec, as medians of three alternating runs on 8 cores.
+That build also has the other changes of this release, and used AVX-512. The exception is
+`small-files`: 1.05 and 0.90, and after the faster input list 0.93 and 1.04.
+
+## In the main job
+
+`perf` of 20 GB on 32 Zen 3 vCPUs, one run of each build, in CPU ms per GB:
+
+| | Before | AVX2 |
+|---|---|---|
+| Sort, merge and `memcpy` | 1,640 | 1,280: gathers 370, prefixes 450, quicksort 265, ties 95, cuts 65, `memcpy` 40 |
+| Record hashes and the order check | 440 | 260 |
+
+That is 0.54 s/GB, half of what the first table predicts. The gathers and the prefixes are the passes
+that read memory, so latency with 32 busy threads is the likely cause. The machine has no counters.
+
 ## Wrong guesses
 
 - We wrote only AVX-512 at first. The machines of the main job have none, and gained nothing.
@@ -71,7 +88,7 @@ keeps the tree up to 400 slices. Every key keeps it up to 16, where `uniform` ta
 
 ## What remains
 
-A third of the AVX2 sort is its first level, whose 13 MB of entries do not fit in L2, and a third the
-latency of the random gather. Sorting cached parts during the read and merging them would cost about
+On Zen 3 both stages take 128 ns per record, three times the memory bound above. The first level's
+13 MB of entries do not fit in L2, and the map's gather is random. Sorting cached parts during the read and merging them would cost about
 as much (estimated 18 + 29 ns with AVX-512). Without AVX-512, a prefix of four words takes 65 instructions.
 The second hash pass of a map only finds a fault earlier than the commit would, and was kept for that.
