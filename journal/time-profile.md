@@ -81,3 +81,58 @@ What follows from it:
 
 The same question for a cluster: the inflater, the codecs, the read-back and the recovery have changed,
 and one machine cannot show which of transfer, tail and waiting now decides on 128 hosts.
+
+Commit 813f4800, on another cluster of the same size. Its hosts were faster: GET 151, exchange 174 and PUT
+88 MB/s. With 119, 76 and 48 GB, the transfers take 16.3 s. The computation is kept at 7.4 s, so **the
+limit is 24 s**. Old and new alternated, with a worker killed at 70% of the progress:
+
+| Build | Wall s | Over the limit | Workers' CPU s/GB | All CPU s/GB | Runs, GB | On the wire, GB |
+|---|---|---|---|---|---|---|
+| 160f1cec | 66.0, 65.5, 62.0 | 2.8 | 9.8 | 24.4 | 103 | 374 |
+| 813f4800 | 45.6, 46.2, 44.5 | **1.9** | 5.6 | 16.2 | 76 | 324 |
+
+So the gain is 1.44 times, and not the 1.9 that the two clusters' figures suggest. The new build's first two
+jobs there took 48.4 s, without a fault and with a cold store cache, and 49.3 s with a kill. The job of 45.6 s:
+
+| Phase | Start | Half done | 90% | Last | Workers | Store | Network | Disk wait | Idle, task waits | Idle, no task |
+|---|---|---|---|---|---|---|---|---|---|---|
+| List | 0 | | | 1.3 | 1 | 3 | 12 | 0 | 0 | 84 |
+| Sample | 1.3 | 2.1 | 2.1 | 2.4 | 2 | 17 | 34 | 0 | 34 | 13 |
+| Map | 2.4 | 15.5 | 15.5 | 15.8 | 28 | 15 | 38 | 0 | 9 | 10 |
+| Rebalance | 15.8 | | | 17.8 | 7 | 3 | 16 | 0 | 0 | 74 |
+| Reduce, with the kill | 17.8 | 37.2 | 37.6 | 38.1 | 37 | 8 | 45 | 0 | 7 | 3 |
+| Read-back | 38.1 | 41.4 | 41.7 | 42.1 | 3 | 22 | 45 | 0 | 19 | 11 |
+| Publish, from the 90% | 41.7 | | | 44.4 | 1 | 1 | 8 | 0 | 0 | 90 |
+| Cleanup | 44.4 | | | 45.6 | 2 | 2 | 12 | 1 | 0 | 83 |
+
+| Task | Count | Median s | Slowest 1% s | Slowest s |
+|---|---|---|---|---|
+| Sample | 1,000 | 0.6 | 1.0 | 1.1 |
+| Map | 1,655 | 0.9 | 7.7 | 11.5 |
+| Reduce | 2,004 | 4.4 | 8.9 | 13.8 |
+| Recomputed segment | 17 | 2.8 | 3.7 | 3.7 |
+| Read-back | 2,000 | 0.8 | 2.0 | 3.5 |
+
+Tasks spent 27% of their time reading input or output, 7% sorting, 1% writing scratch, 30% fetching, 14%
+merging, and 21% compressing and writing output. No tail of this job is over 0.5 s; those of the first two
+jobs reached 1.7 s. The last machines in map and reduce were slower ones, at 0.8 of the median. In the
+read-back they ran backups of a slow host's tasks.
+
+What stands in the way, in order:
+
+1. **The store and the network take 10.6 of the 16.2 CPU s/GB.** Only fewer bytes help. `--compression
+   columns` and `--trust-upload-checksums` remove some, and were not run on this cluster. The reduce phase takes
+   20 s, where its transfers need 7.6 s at the measured rates and its computation about 4. Its fetches are
+   small, and its workers' CPU time is 3.6 s/GB against 2.0 in the map phase. It needs a profile on these hosts.
+2. **8 s are spent waiting for the coordinator**: listing 1.3, sampling 1.1, rebalancing 2.0, publishing 2.3 and
+   cleanup 1.2. Its host is 55 to 94% busy in those seconds, and the others are idle. No change has addressed this.
+3. **The map phase is no longer bound by CPU alone**: 19% of the cores are idle, half of them without a task. A
+   host runs few maps at once, to limit the number of holders.
+
+A wrong guess: that small GETs explained the commit's extra bytes. With aligned requests of 32 MiB, the reduce
+phase and the read-back together still send 195 GB, where runs, parity and one read account for 181.
+
+## Question for 16 VMs
+
+Raw input and output, and a smaller cluster, have targets of their own against the floor of their transfers.
+One machine has no such floor, since its store and its workers share memory.

@@ -18,6 +18,7 @@ from support.datasets import Dataset
 from support.outputs import (DAMAGES, HOT_PARCEL_ID, convert_to_release_1_0, damage_range,
                              get_output_url, make_skewed_records, publish_records,
                              serialize_manifest)
+from support.text_records import TextJob, check_text_output
 from support.records import make_random_records, sort_records
 
 pytestmark = [pytest.mark.all_storages, pytest.mark.usefixtures("storage_environment")]
@@ -46,13 +47,19 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     dataset.run_sync()
     night = json.loads(cluster.storage.read_file("nights/2027-03-01/_manifest.json"))
     validator.validate(night)
+    cluster.storage.write_file("text/a.csv", b"k\n1\nx\n")
+    text_job = TextJob(cluster.storage, [b"1\n"], b"k\n", ("text",), "sorted-text",
+                       ("--key", "k:int", "--max-bad-records", 1))
+    cluster.run_command("sort", *text_job.get_options(), "--workers", 1)
+    text = check_text_output(text_job)
     # late_file_details is absent if it is empty.
-    assert {*manifest, *night, "late_file_details"} == set(schema["properties"]) == {
+    assert {*manifest, *night, *text, "late_file_details"} == set(schema["properties"]) == {
         *schema["required"], "columns", "compression", "omitted_files", "removed_sources",
-        "late_file_details", "dataset", *schema["else"]["required"]}
+        "late_file_details", "dataset", *schema["else"]["required"], "record_size",
+        "block_record_count", "format", "block_bytes", "rejected"}
     range_schema = schema["$defs"]["range"]
-    assert set(entry) == set(range_schema["properties"]) == {*range_schema["required"],
-                                                             "block_digest"}
+    assert {*entry, *text["ranges"][0]} == set(range_schema["properties"]) == {
+        *range_schema["required"], "block_digest", "content_bytes"}
     assert not validator.is_valid({**manifest, "format_version": 1})
     for change in [{"path": "../a"}, {"path": "/a"}, {"checksum": "12"}, {"record_count": 0}]:
         assert not validator.is_valid({**manifest, "ranges": [{**entry, **change}]}), change

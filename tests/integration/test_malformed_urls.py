@@ -27,6 +27,8 @@ def directory(cluster, monkeypatch):
 @pytest.mark.parametrize("command", COMMANDS, ids=lambda command: command[0] + command[-1])
 def test_malformed_url_is_refused(cluster, directory, command):
     for url in URLS:
+        if url == "-" and command[0] == "sort" and command[-1] in ("--input", "--output"):
+            continue  # Standard input or output
         result = cluster.run_command(*command, url.format(directory=directory), expected_status=2,
                                      timeout_seconds=20)
         assert ("standard input and output" if url == "-" else "s3://bucket") in result.stderr

@@ -57,6 +57,8 @@ def test_page_follows_job_through_worker_loss(cluster, page):
     page.wait_for_text("#job-state", "succeeded")
     assert "100%" in page.get_text("#job-figures") and "early" in page.get_text("#job-figures")
     assert page.get_text("#workers tr:nth-child(2)").split()[:2] == [lost_worker_id, "lost"]
+    # The page requests the details separately from the status.
+    page.wait_for_text("#events", "job_succeeded")
     assert f"rerun {status['maps']['reruns']}" in page.get_text("#timeline-legend")
     for color_name in ["reduce", "rerun", "bad"]:
         assert page.count_pixels("timeline", color_name) > 0, color_name

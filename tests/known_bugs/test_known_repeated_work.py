@@ -26,7 +26,6 @@ TIME_LIMIT = "I8: a job finished late"
         (24001803, RERUN_LIMIT, 118, "reruns_get_backups_in_a_general_slowdown"),
         (24017005, BUDGET, 118, "verdict_after_4700_ms_of_slowness"),
         (24017183, BUDGET, 118, "verdict_after_a_stall_of_4100_ms"),
-        (31005214, BUDGET, 118, "verdict_after_a_stall_of_4600_ms"),
         (91009665, TIME_LIMIT, 119, "trial_goes_to_another_slow_processor"),
         (17006330, TIME_LIMIT, 119, "trial_goes_to_another_slow_disk")]])
 def test_seed_stays_within_its_limits(seed, violation):
@@ -45,6 +44,15 @@ def test_write_backlog_on_equally_slow_disks_degrades_no_holder():
     assert result.returncode == 0 and "slow_disks=2" in result.stdout, result
     with expect_bug():
         assert "holder_degraded" not in result.stdout, result.stdout
+
+
+@mark_known_bug(118)
+def test_stall_of_4600_ms_gives_no_slow_verdict():
+    result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--seed", "31005214",
+                             "--trace"], capture_output=True, text=True)
+    assert result.returncode == 0 and "8628 stall_worker_disks" in result.stdout, result
+    with expect_bug():
+        assert "holder_is_slow" not in result.stdout
 
 
 @mark_known_bug(118)
