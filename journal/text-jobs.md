@@ -42,7 +42,9 @@ rests on extents that end exactly.
 
 **Runs end by the memory of their rows**, at twice `Split.run_record_count`. That depends only on the content, so a
 rerun on another worker gives the same names. Short records give more runs, not spills. A record above 128 KiB is on
-the heap while it is decoded, so the sorter first discards five times its size of the arena.
+the heap while it is decoded, so the sorter first discards five times its size of the arena. Decompression
+takes up to half of a map's memory, which limited records to 112 KB on the smallest worker. A map that meets a larger
+one now starts again, with the decompression beside its share.
 
 **The output index has no keys.** A block's checksum gets 8 more bytes: the count and the offset of its first record.
 Entries keep one size, so their logging, staging and paging are those of fixed width. Keys of up to 1 KiB would have
@@ -67,7 +69,27 @@ that tested independently found three wrong results in the first version:
 
 ## Speed
 
-A typed key cost 70 ns for each field, since it appended single bytes to a string. `KeyBuilder` writes into one buffer.
+`bench/text_formats.py --seed 7`: one file of 2 GB in tmpfs, 8 cores of an idle AMD EPYC, and 1 GiB in all. Each cell
+has the medians of three alternating runs, as wall s / CPU s. The runs of a cell differ by up to 43%.
+
+| Input | First version | Now | DuckDB 1.5.1 or GNU sort | Ratios |
+|---|---|---|---|---|
+| CSV, text and timestamp | 3.79 / 28.7 | 2.73 / 19.9 | 14.1 / 69.0 | 0.19 / 0.29 |
+| CSV, text, float and timestamp | 4.69 / 35.0 | 3.27 / 22.2 | 14.1 / 71.9 | 0.23 / 0.31 |
+| JSON Lines | 3.42 / 25.6 | 2.29 / 17.0 | 14.0 / 31.6 | 0.16 / 0.54 |
+| Lines | 2.10 / 15.6 | 2.29 / 16.4 | 20.4 / 38.1 | 0.11 / 0.43 |
+
+The goal was a third of the wall time and half of the CPU time. JSON Lines misses the second.
+
+Two changes were measured by themselves, on a busy machine, in CPU seconds of three alternating runs:
+
+| Change | CSV with three fields | Lines |
+|---|---|---|
+| `KeyBuilder` writes a key into one buffer, not byte by byte into a string; rows are prefetched (clang) | 41.5 to 33.2 | 18.6 to 18.0 |
+| The second read hashes bytes without decoding them (g++) | 28.7 to 26.6, within the noise | 17.2 to 16.5, likewise |
+
+Lines have gained nothing that the first table can show. Their profile is flat: the kernel has about 30%, `RowMerger`
+11% and the records' hashes 7%.
 
 ## Not built
 
