@@ -55,6 +55,15 @@ def test_stall_of_4600_ms_gives_no_slow_verdict():
         assert "holder_is_slow" not in result.stdout
 
 
+@mark_known_bug(301)
+def test_optional_work_on_streams_stays_within_the_budget():
+    result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--streams", "--seed",
+                             "63001205"], capture_output=True, text=True)
+    assert result.returncode == 0 or f"FAILED seed=63001205: {BUDGET}" in result.stdout, result
+    with expect_bug():
+        assert result.returncode == 0, result.stdout
+
+
 @mark_known_bug(118)
 def test_backups_of_underestimated_streams_stay_within_the_budget():
     check_disabled_unit_test("scheduler", "UnderestimatedStreamsOnSlowWorkersStayWithinTheBudget")

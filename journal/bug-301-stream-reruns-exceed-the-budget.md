@@ -1,0 +1,15 @@
+# Bug 301: optional maps of compressed input exceed their budget
+
+State: open
+
+Known issue: Under many faults at once, optional repeated work on compressed input can exceed the 5% budget slightly. The output is correct.
+
+Found by the simulator: `simulator --streams --seed 63001205`, built with g++.
+
+## Symptom
+
+Optional work is 79.6 MB, and the budget 75.4 MB. The run has slow links, saturated processors, coordinator pauses and corrected input. The cause was not traced. It resembles the underestimated streams of [bug 118](bug-118-needless-slow-verdicts.md).
+
+## Test
+
+`test_optional_work_on_streams_stays_within_the_budget` is an expected failure.
