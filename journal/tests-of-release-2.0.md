@@ -53,7 +53,7 @@ This was the first complete run of `tests/planted_bugs/run.sh` since the dataset
 
 Its removals of the dataset log's structural rules showed five that no unit test needed. `snapshot_test.cc` now has each, and the two rules of a move.
 
-A second run, on fca2c35f, detected all 28 patches. The new one, `ignore_stored_checksum`, at first failed its test only by a timeout, because the test's proxy could not corrupt a reply of one byte. A patch that accepts a changed segment was dropped: run names keep the output right, so it shows only as a job that never ends.
+A second run, on fca2c35f, detected all 28 patches and the removal of all 23 rules. The new one, `ignore_stored_checksum`, at first failed its test only by a timeout, because the test's proxy could not corrupt a reply of one byte. A patch that accepts a changed segment was dropped: run names keep the output right, so it shows only as a job that never ends.
 
 ## Reviews of changed fault tests
 
