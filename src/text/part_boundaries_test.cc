@@ -8,8 +8,6 @@ namespace rangesort::text {
 namespace {
 
 using enum FormatKind;
-using testing::ElementsAre;
-using testing::IsEmpty;
 using Attempts = std::vector<std::vector<PartSummary>>;
 
 constexpr size_t kEvidenceBytes = 100;
