@@ -81,6 +81,10 @@ has the medians of three alternating runs, as wall s / CPU s. The runs of a cell
 
 The goal was a third of the wall time and half of the CPU time. JSON Lines misses the second.
 
+One file of 20.1 GB, from 20 seeds, took 23.3 / 182 as CSV and 26.2 / 203 as lines, in one run each. Both had 928 maps,
+and kept 7.8 of the 8 cores busy. The other programs and JSON Lines are unmeasured at that size: the script's generator takes
+minutes for it.
+
 Two changes were measured by themselves, on a busy machine, in CPU seconds of three alternating runs:
 
 | Change | CSV with three fields | Lines |
