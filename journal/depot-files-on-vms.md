@@ -84,3 +84,24 @@ The same kind of machine, idle, with 91e7027: 10 GB in tmpfs on 8 workers. Runs 
 
 gzip input costs 2.3 CPU s/GB more than raw, and one pass of zlib alone 2.4. zstd output of incompressible
 records costs 1% at the medians, which is within the noise.
+
+## The manual's tables at release 1.3
+
+F is the time to GET the input, exchange the runs between all hosts, and PUT the output, one after the other. Each rate is measured for 12 s on all hosts at once. For 500 GB of depot files, F was 93 s. The table gives every run; those of release 1.1 were not verified.
+
+| Input, output | Release 1.1: wall s | Release 1.2: wall s | Wall / F | Target |
+|---|---|---|---|---|
+| gzip, zstd | 177, 183 | 70, 64 | 0.75, 0.69 | 0.8 |
+| zstd, zstd | 126, 131 | 65, 67 | 0.69, 0.72 | 0.7, met once |
+| Prepared gzip, zstd | | 55 | 0.60 | 0.5, missed |
+| Raw, raw; warm store cache | 119, 120 | 118 | 1.27 | 1.25, missed |
+| Raw, raw; cold store cache | 132 | 135, 136 | 1.46 | 1.25, missed |
+| gzip, zstd; a host and its store server lost | | 114 | 1.22 | |
+
+The peak worker RSS was 276 MiB.
+
+| `bench/run.py` | Job | Release | Wall s | CPU s/GB |
+|---|---|---|---|---|
+| `depot-raw --size 10GB --directory /dev/shm` | Raw depot files, 8 workers | 1.2 | 1.91 (2.17) | 3.02 |
+| `depot-gzip`, likewise | The same from `gzip` | 1.2 | 4.66 (5.25) | 5.32 |
+| `depot-one-gzip` | One gzip file of 20 GB of records, 8 workers | 1.2 | 81.5 (97.1) | |

@@ -136,3 +136,29 @@ phase and the read-back together still send 195 GB, where runs, parity and one r
 
 Raw input and output, and a smaller cluster, have targets of their own against the floor of their transfers.
 One machine has no such floor, since its store and its workers share memory.
+
+Commit 81cf44b6 against 1.3, 62.5 GB, a worker killed at 70%, three alternating runs. F was 80.8 s, and one read
+of a raw output 31.8 s.
+
+| Case | 1.3, s | New, s | New / F | Target | Transfers of the stored bytes, s |
+|---|---|---|---|---|---|
+| gzip, zstd | 63.0, 51.3, 55.6 | 38.7, 37.6, 39.2 | 0.48 | 0.55 | 17.9 |
+| Raw, raw | 123.2, 120.8, 134.7 | 123.7, 112.7, 135.5 | 1.53 | 1.1 F plus a read: 120.7 s | 111.2 |
+
+The raw job gained nothing. It is within 1.11 times its transfers, and its workers have a tenth of the CPU time.
+
+## One machine
+
+Commit 5c058d6e against 1.3: 20 GB on MinIO, 32 idle Zen 3 cores, three alternating runs, each verified.
+
+| Case | 1.3, s | New, s | Result | Target |
+|---|---|---|---|---|
+| gzip, zstd, a worker killed | 11.94, 11.38, 11.32 | 4.57, 4.75, 4.62 | 0.406 | 0.4, missed |
+| Without the fault | 8.15, 8.07, 8.21 | 4.54, 4.52, 4.41 | The fault adds 2% | 10% |
+| CPU s/GB, with the fault | 9.51, 9.19, 9.20 | 5.00, 5.20, 5.01 | 0.54 | 0.5, missed |
+| Raw, raw, a worker killed | 8.66, 8.48, 8.74 | 8.73, 8.54, 8.37 | 0.99 | 0.9, missed |
+
+The job of 4.62 s has 0.19 s of planning, which waits for joining workers, 0.20 s of sampling, 1.89 s of maps, 0.09 s
+of rebalancing, 1.94 s of reduces and 0.22 s of commit. 25 of the 32 cores are busy on average. Its CPU time, with the
+store's, would fill 3.6 s; at the best known 3.7 CPU s/GB the limit is 2.8 s. In the raw job, MinIO takes more CPU
+time than the workers. `dataset sync` and the two other payloads were not timed at this size.
