@@ -1,5 +1,6 @@
 """What finished jobs keep in the coordinator's state."""
 
+import contextlib
 from pathlib import Path
 
 from support.long_input_list import write_list_of_long_paths
@@ -16,7 +17,12 @@ def test_state_does_not_keep_the_input_lists_of_finished_jobs(cluster):
                                     "--output", cluster.storage.get_url(f"output-{index}"))
         cluster.run_client("cancel", status["job_id"])
     state_directory = cluster.storage.root / "state"
-    old_paths = {path for path in state_directory.iterdir() if path.stat().st_size > 10**6}
+    old_paths = set()
+    for path in state_directory.iterdir():
+        # The running coordinator renames temporary files, and deletes segments.
+        with contextlib.suppress(FileNotFoundError):
+            if path.stat().st_size > 10**6:
+                old_paths.add(path)
     assert old_paths
     wait_until(lambda: cluster.sync_state_log() or not any(map(Path.exists, old_paths)),
                "a snapshot replaces the segments of the jobs")
