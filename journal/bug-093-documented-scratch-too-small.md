@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name, and at times a `sort` of raw input. Provide room for one more run on each disk, which is at most 1.33 times the input in all.
+Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name. Provide room for one more run on each disk, which is at most 1.33 times the input in all.
 
 Found by the model tester "datapath" (find 2), on 2b3457f.
 
@@ -32,6 +32,12 @@ The model tester "splits3" found two more remainders, which are not attempted an
 A job can still report a shortage that it outlasts, in about 1 of 15 runs under load, and `sort` fails at that point. In the one log that was traced, two maps had failed each other on a worker that seemed to have room for one, so nothing was halved. Correcting for stale heartbeats did not remove it (3 of 72 runs), and was undone. The test therefore requires every job to succeed, and one of at most four to report no shortage.
 
 The model tester "core5" found that a worker reported only the sum of its disks, although a run must fit on one (find 4, on 46b7c4b). With 8 disks and 2.5 times the input, no run fitted. Workers now report `other_disks_fraction`, and the plan and the halving go by the disk with the most space. A job on several disks that each hold under four runs gets more maps.
+
+### Maps that fail each other
+
+That report could also last. The test ended in `scratch_exhausted` in 3 of 28 runs on a loaded machine. All three logs show a worker with 11 MB free that got two maps of 6.7 MB. Both filled the disk at the same rate, failed in the same millisecond, and were retried together until the timeout. The rule of one map at a time applied only to a worker without room for a single run.
+
+A worker now gets a further map only if it has room for the runs of all its maps. It also sends a heartbeat before a failure for lack of space, so that the halving does not count the deleted partial run. The earlier attempt at that second change seemed useless because the first cause hid it. With both, 42 of 42 runs under the same load succeeded, and none reported a shortage. The two were not measured apart. `FullWorkerTest.RunsOnlyTheMapsThatFitTogether` failed before.
 
 ## Cost
 

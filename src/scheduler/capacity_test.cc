@@ -42,6 +42,19 @@ void run_to_scratch_shortage(Scenario& scenario) {
   ASSERT_EQ(scenario.count_map_reruns(), 1);
 }
 
+TEST(FullWorkerTest, RunsOnlyTheMapsThatFitTogether) {
+  constexpr uint64_t kRunBytes = Scenario::kRecordsPerRun * 100;
+  for (const uint64_t fitting_count : {1, 2}) {
+    Scenario scenario(2);
+    scenario.workers[0].heartbeat.set_scratch_free_bytes(fitting_count * kRunBytes + kRunBytes / 2);
+    scenario.workers[0].map_duration = 1min;
+    scenario.run_for(1s);
+    scenario.kill_worker(1);
+    scenario.run_for(10s);
+    EXPECT_EQ(scenario.count_map_reruns(), fitting_count);
+  }
+}
+
 TEST(FullWorkerTest, TriesAgainBeforeTheJobFails) {
   Scenario scenario(2);
   run_to_scratch_shortage(scenario);

@@ -195,7 +195,13 @@ Status WorkerService::create_components() {
                       *arena_,
                       {layout.slot_bytes, layout.output_buffer_bytes},
                       *fetch_client_},
-      [this](proto::TaskResult result) { outbox_.add_result(std::move(result)); });
+      [this](proto::TaskResult result) {
+        // The last heartbeat may count the partial run, which the failure has deleted.
+        if (result.failure().cause() == proto::TaskFailure::SCRATCH_FULL) {
+          outbox_.add_message(create_heartbeat());
+        }
+        outbox_.add_result(std::move(result));
+      });
   maintenance_thread_ =
       std::make_unique<MaintenanceThread>(kMaintenancePeriod, [this] { maintain_scratch(); });
   log_info("worker_started worker_id={} arena_bytes={} max_task_count={} scratch_used_bytes={}",

@@ -209,19 +209,22 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
-// A run may compress, so a worker that reports less space tries it, but one map at a time. Once a
-// map fits nowhere, it tries again only with more space, or before the job fails.
+// A run may compress, so a worker that reports too little space tries it, but one map at a time:
+// two that fit only singly would fail each other on every retry. Once a map fits nowhere, it tries
+// again only with more space, or before the job fails.
 bool MapStage::must_wait_for_scratch(const Worker& worker, uint32_t index) const {
+  uint64_t running_bytes = 0;
+  for (const Attempt* attempt : job_.cluster.attempts.get_attempts_on(worker.index)) {
+    if (job_.is_map_attempt(attempt->identity) && !attempt->is_stalled && !attempt->is_aborted()) {
+      running_bytes += get_run_bytes(attempt->identity.index());
+    }
+  }
   const uint64_t free_bytes = worker.heartbeat.scratch_free_bytes();
-  if (free_bytes >= get_run_bytes(index)) return false;
+  if (free_bytes >= running_bytes + get_run_bytes(index)) return false;
   const auto insufficient = insufficient_free_bytes_.find(worker.index);
-  return (insufficient != insufficient_free_bytes_.end() && free_bytes <= insufficient->second &&
-          job_.context.get_now() < scratch_retry_time_) ||
-         std::ranges::any_of(job_.cluster.attempts.get_attempts_on(worker.index),
-                             [](const Attempt* attempt) {
-                               return attempt->identity.kind() == proto::MAP_TASK &&
-                                      !attempt->is_stalled && !attempt->is_aborted();
-                             });
+  return running_bytes > 0 ||
+         (insufficient != insufficient_free_bytes_.end() && free_bytes <= insufficient->second &&
+          job_.context.get_now() < scratch_retry_time_);
 }
 
 // Whether all present workers have proved full, while one that has just left may return.
