@@ -37,7 +37,7 @@ class _FoundUrl(str):
 
 
 def find_outputs(glob: Url, *, partition: str | None = None,
-                 as_of: int | None = None) -> list[str]:
+                 as_of: int | str | None = None) -> list[str]:
     """Returns the URLs of the outputs that a glob or a dataset's root selects, in merge order.
 
     Issues OutputWarning for an output that is left out. Raises FileNotFoundError if none matches.
@@ -61,7 +61,7 @@ class SortedOutput:
     """
 
     def __init__(self, url: Url, *more_urls: Url, duplicate_files: str = "refuse",
-                 partition: str | None = None, as_of: int | None = None,
+                 partition: str | None = None, as_of: int | str | None = None,
                  memory: int | str | None = None) -> None:
         if duplicate_files not in ("refuse", "keep"):
             raise ValueError(f'duplicate_files={duplicate_files!r} is not "refuse" or "keep"')
@@ -222,7 +222,7 @@ class SortedOutput:
         return process.get_events(), chunks
 
 
-def _format_dataset_options(partition: str | None, as_of: int | None) -> list[str]:
+def _format_dataset_options(partition: str | None, as_of: int | str | None) -> list[str]:
     return [*([] if partition is None else [f"--partition={partition}"]),
             *([] if as_of is None else [f"--as-of={as_of}"])]
 

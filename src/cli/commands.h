@@ -11,6 +11,7 @@
 #include "client/job_options.h"
 #include "console/console.h"
 #include "coordinator/coordinator.h"
+#include "dataset/tags.h"
 #include "output/record_selection.h"
 #include "output/row_format.h"
 #include "sync/sync_options.h"
@@ -31,8 +32,10 @@ struct DatasetOptions {
   std::vector<std::string> input_urls;
   std::string old_input_url;
   std::string new_input_url;
-  std::optional<uint64_t> version;
+  std::optional<dataset::VersionName> version;
   std::optional<int64_t> retention_ms;
+  std::string tag_name;
+  bool deletes_tag = false;
 };
 
 struct ReadOptions {

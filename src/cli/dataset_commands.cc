@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include <filesystem>
+#include <map>
 
 #include "base/s3_url.h"
 #include "cli/common_options.h"
@@ -39,8 +40,18 @@ void declare_history(OptionSet& set, CommandOptions& options) {
 
 void declare_report(OptionSet& set, CommandOptions& options) {
   declare_history(set, options);
-  set.add_integer({"--as-of", "VERSION", "An earlier version (default: the newest)"},
-                  options.dataset.version, 0, INT64_MAX);
+  declare_version(set, options);
+}
+
+void declare_tag(OptionSet& set, CommandOptions& options) {
+  declare_root(set, options);
+  CLI::Option* const name = set.add_value({"NAME", "", "The tag; without it, all tags are listed"},
+                                          options.dataset.tag_name, dataset::parse_tag_name);
+  CLI::Option* const version = declare_version(set, options)->needs(name);
+  set.add_flag("--delete", "Delete the tag, so that vacuum may delete its outputs",
+               options.dataset.deletes_tag)
+      ->needs(name)
+      ->excludes(version);
 }
 
 void declare_files(OptionSet& set, CommandOptions& options) {
@@ -126,9 +137,22 @@ Names expire_partitions(Log& log, const CommandOptions& options) {
 }
 
 Names vacuum_outputs(Log& log, const CommandOptions& options) {
-  return dataset::vacuum_outputs(
+  Names paths = dataset::vacuum_outputs(
       log, options.dataset.retention_ms.value_or(log.get_snapshot().settings().retention_ms()),
       options.dry_run);
+  std::map<std::string, size_t> output_counts_by_tag;
+  for (const proto::Partition& partition : log.get_snapshot().partitions()) {
+    for (const proto::RetiredOutput& retired : partition.retired_outputs()) {
+      const proto::Tag* const tag = dataset::find_protecting_tag(log.get_snapshot(), retired);
+      if (tag != nullptr && retired.state() == proto::RetiredOutput::RETAINED) {
+        ++output_counts_by_tag[tag->name()];
+      }
+    }
+  }
+  for (const auto& [name, output_count] : output_counts_by_tag) {
+    console::print_notice(fmt::format("tag={} keeps output_count={}", name, output_count));
+  }
+  return paths;
 }
 
 Names abort_transactions(Log& log, const CommandOptions& options) {
@@ -171,7 +195,46 @@ Result<console::ExitStatus> run_change(const CommandOptions& options, const std:
   return console::ExitStatus::kSuccess;
 }
 
+// Returns the line that reports the change.
+Result<std::string> change_tag(Log& log, const DatasetOptions& options) {
+  const std::string& name = options.tag_name;
+  if (!options.deletes_tag) {
+    RS_ASSIGN_OR_RETURN(const uint64_t version, dataset::set_tag(log, name, options.version));
+    return fmt::format("tag {} is version {}", name, version);
+  }
+  RS_ASSIGN_OR_RETURN(const std::optional<uint64_t> version, dataset::delete_tag(log, name));
+  return version ? fmt::format("deleted tag {} of version {}", name, *version)
+                 : fmt::format("tag {} does not exist", name);
+}
+
+Result<console::ExitStatus> run_tag(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(Log log, Log::open(options.dataset.root_url));
+  std::string line;
+  if (!options.dataset.tag_name.empty()) {
+    RS_ASSIGN_OR_RETURN(line, change_tag(log, options.dataset));
+  }
+  auto versions_by_tag = nlohmann::ordered_json::object();
+  std::vector<std::vector<std::string>> rows = {{"TAG", "VERSION"}};
+  for (const proto::Tag& tag : log.get_snapshot().tags()) {
+    versions_by_tag[tag.name()] = tag.version();
+    rows.push_back({tag.name(), std::to_string(tag.version())});
+  }
+  if (options.client.json) {
+    console::print_json({{"version", log.get_snapshot().version()}, {"tags", versions_by_tag}});
+  } else if (line.empty()) {
+    console::print_table(rows);
+  } else {
+    console::print_output_line(line);
+  }
+  return console::ExitStatus::kSuccess;
+}
+
 }  // namespace
+
+CLI::Option* declare_version(OptionSet& set, CommandOptions& options) {
+  return set.add_value({"--as-of", "VERSION", "The dataset's version or tag (default: the newest)"},
+                       options.dataset.version, dataset::parse_version_name);
+}
 
 Result<std::vector<std::string>> resolve_file_patterns(const CommandOptions& options) {
   std::vector<std::string> globs;
@@ -202,6 +265,8 @@ std::vector<Command> add_dataset_commands(std::vector<Command> commands) {
       {"dataset separate-inputs", "Declare that equal names in some inputs are different files",
        "sorted --input north --input south", declare_separation,
        [](Options options) { return run_change(options, "separated", separate_inputs); }},
+      {"dataset tag", "Name a version and keep it readable, or list the tags",
+       "sorted billed --as-of 41", declare_tag, run_tag},
       {"dataset expire", "End partitions for good; their files are never sorted again",
        "sorted --partition '2027-01-*'", declare_expire,
        [](Options options) { return run_change(options, "expired", expire_partitions); }},

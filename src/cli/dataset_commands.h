@@ -9,6 +9,7 @@ namespace rangesort::cli {
 
 // dataset_commands.cc
 std::vector<Command> add_dataset_commands(std::vector<Command> commands);
+CLI::Option* declare_version(OptionSet& set, CommandOptions& options);
 // Returns the values of --file as absolute URLs or globs.
 Result<std::vector<std::string>> resolve_file_patterns(const CommandOptions& options);
 

@@ -18,7 +18,8 @@ using Rows = std::vector<std::vector<std::string>>;
 
 Result<proto::DatasetSnapshot> read_selected_version(const DatasetOptions& options) {
   RS_ASSIGN_OR_RETURN(const dataset::Log log, dataset::Log::open(options.root_url));
-  return log.read_snapshot(options.version.value_or(log.get_snapshot().version()));
+  RS_ASSIGN_OR_RETURN(const uint64_t version, dataset::resolve_version(log, options.version));
+  return log.read_snapshot(version);
 }
 
 Json convert_partition(const proto::Partition& partition, const dataset::PartitionStatus& status) {
@@ -80,6 +81,7 @@ Result<Json> convert_history_item(const dataset::HistoryItem& item,
               {"change", item.kind},
               {"partition", item.partition.empty() ? Json() : Json(item.partition)},
               {"output", item.output_path.empty() ? Json() : Json(item.output_path)},
+              {"tag", item.tag.empty() ? Json() : Json(item.tag)},
               {"added_file_count", item.added_file_count},
               {"added_record_count", item.added_record_count},
               {"removed_file_count", item.removed_file_count},
@@ -161,17 +163,18 @@ Result<console::ExitStatus> run_dataset_history(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(const auto items, dataset::read_history(log));
   dataset::FileReporter reporter(log.get_root_url());
   Json elements = Json::array();
-  Rows rows = {{"VERSION", "TIME", "CHANGE", "PARTITION", "FILES", "RECORDS", "OUTPUT"}};
+  Rows rows = {{"VERSION", "TIME", "CHANGE", "PARTITION", "FILES", "RECORDS", "DETAILS"}};
   for (const dataset::HistoryItem& item : items) {
     if (!dataset::matches_partition(glob, item.partition)) continue;
     if (options.client.json) {
       RS_ASSIGN_OR_RETURN(elements.emplace_back(), convert_history_item(item, reporter));
       continue;
     }
-    rows.push_back(
-        {std::to_string(item.version), format_timestamp(item.unix_ms), item.kind, item.partition,
-         format_difference(item.added_file_count, item.removed_file_count),
-         format_difference(item.added_record_count, item.removed_record_count), item.output_path});
+    rows.push_back({std::to_string(item.version), format_timestamp(item.unix_ms), item.kind,
+                    item.partition,
+                    format_difference(item.added_file_count, item.removed_file_count),
+                    format_difference(item.added_record_count, item.removed_record_count),
+                    item.output_path + item.tag});
   }
   if (options.client.json) {
     console::print_json(

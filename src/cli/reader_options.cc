@@ -3,6 +3,7 @@
 #include <CLI/Option.hpp>
 
 #include "cli/common_options.h"
+#include "cli/dataset_commands.h"
 #include "output/input_list.h"
 
 namespace rangesort::cli {
@@ -29,8 +30,7 @@ Result<std::string> validate_key(const std::string& text) {
 void declare_dataset_selection(OptionSet& set, CommandOptions& options) {
   set.add_literal_string({"--partition", "GLOB", "Only these partitions of a dataset's root"},
                          options.dataset.partition_glob);
-  set.add_integer({"--as-of", "VERSION", "Version of the dataset (default: the newest)"},
-                  options.dataset.version, 0, INT64_MAX);
+  declare_version(set, options);
 }
 
 // A symbolic link may be an output of a dataset, so it is not resolved yet.

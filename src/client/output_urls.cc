@@ -201,10 +201,6 @@ Status OutputUrls::explain_error(const Status& error) const {
 
 Status OutputUrls::add_argument(const OutputQuery& query, const std::string& argument) {
   const auto [text, pin, version] = split_pinned_url(argument);
-  if (version && query.version && version != query.version) {
-    return make_error(StatusCode::kInvalidArgument, "url={} contradicts --as-of {}", argument,
-                      *query.version);
-  }
   // The working directory is no pattern, so the argument decides, and not its absolute URL.
   if (!pin.empty() || !input::is_glob(text)) return add_named_url(query, text, pin, version);
   RS_ASSIGN_OR_RETURN(const std::string glob, resolve_url_option("OUTPUT", text));
@@ -226,7 +222,12 @@ Status OutputUrls::add_named_url(const OutputQuery& query, const std::string& te
                         resolver_.find_root(may_be_root ? path : storage::get_parent_url(path)));
     if (!root_url) continue;
     RS_ASSIGN_OR_RETURN(dataset::OutputSelection* const selection,
-                        resolver_.open_dataset(*root_url, version ? version : query.version));
+                        resolver_.open_dataset(*root_url, query.version ? query.version : version));
+    if (const uint64_t number = selection->get_snapshot().version(); version && version != number) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "url={} is pinned to version={}, which contradicts --as-of {}", text,
+                        *version, number);
+    }
     if (*root_url == path) return add_root(query, *selection);
     if (!query.partition_glob.empty()) break;
     const std::string relative_path = dataset::get_relative_path(*root_url, path);

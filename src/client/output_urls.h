@@ -16,8 +16,8 @@ namespace rangesort::client {
 struct OutputQuery {
   // Each is a dataset's root, an output, a pinned URL or a glob, as the user typed it.
   std::vector<std::string> arguments;
-  std::string partition_glob;       // Only for roots. Empty: all live partitions.
-  std::optional<uint64_t> version;  // Only for one dataset.
+  std::string partition_glob;                   // Only for roots. Empty: all live partitions.
+  std::optional<dataset::VersionName> version;  // Only for one dataset.
 };
 
 struct ResolvedOutput {

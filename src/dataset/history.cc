@@ -51,7 +51,10 @@ void describe_change(const DatasetChange& change, const proto::DatasetSnapshot& 
   } else if (change.change_case() == DatasetChange::kExpire) {
     item.partition = change.expire();
     describe_expiry(find_partition(snapshot, item.partition), item);
+  } else if (change.has_tag()) {
+    item.tag = fmt::format("{}={}", change.tag().name(), change.tag().version());
   } else {
+    item.tag = change.untag();
     // The members that are not set are empty.
     item.partition = change.begin().partition() + change.pending().partition() +
                      change.options().partition() + change.restore().partition() +
@@ -74,6 +77,7 @@ Result<std::vector<HistoryItem>> read_history(const Log& log) {
           .version = entry.version(), .unix_ms = entry.unix_ms(), .kind = get_change_name(change)});
       describe_change(change, snapshot, item);
       proto::DatasetEntry single_entry;
+      single_entry.set_version(entry.version());
       *single_entry.add_changes() = change;
       RS_RETURN_IF_ERROR(apply_entry(single_entry, snapshot));
     }

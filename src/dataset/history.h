@@ -17,6 +17,7 @@ struct HistoryItem {
   std::string kind;       // The field's name in proto::DatasetChange.
   std::string partition;  // Empty for `configure`.
   std::string output_path;
+  std::string tag;  // NAME=VERSION, or for `untag` the name.
   uint64_t added_file_count = 0;
   uint64_t added_record_count = 0;
   uint64_t removed_file_count = 0;

@@ -39,16 +39,12 @@ const proto::DatasetOutput* find_successor(const proto::Partition& partition,
 }
 
 Result<OutputSelection> OutputSelection::open(const std::string& root_url,
-                                              std::optional<uint64_t> version) {
+                                              const std::optional<VersionName>& version) {
   RS_ASSIGN_OR_RETURN(Log log, Log::open(root_url));
-  if (version > log.get_snapshot().version()) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "dataset={} has no version={}: its newest is version={}", root_url, *version,
-                      log.get_snapshot().version());
-  }
+  RS_ASSIGN_OR_RETURN(const uint64_t number, resolve_version(log, version));
   std::optional<proto::DatasetSnapshot> earlier_snapshot;
-  if (version && *version != log.get_snapshot().version()) {
-    RS_ASSIGN_OR_RETURN(earlier_snapshot, log.read_snapshot(*version));
+  if (number != log.get_snapshot().version()) {
+    RS_ASSIGN_OR_RETURN(earlier_snapshot, log.read_snapshot(number));
   }
   RS_RETURN_IF_ERROR(inject_fault("read.after_snapshot", root_url));
   return OutputSelection(std::move(log), std::move(earlier_snapshot));

@@ -14,6 +14,7 @@
 
 #include "base/status.h"
 #include "dataset/log.h"
+#include "dataset/tags.h"
 #include "output/manifest.h"
 
 namespace rangesort::dataset {
@@ -36,7 +37,8 @@ using SelectedOutputs = std::vector<SelectedOutput>;
 class OutputSelection {
  public:
   // Without `version`, takes the newest one.
-  static Result<OutputSelection> open(const std::string& root_url, std::optional<uint64_t> version);
+  static Result<OutputSelection> open(const std::string& root_url,
+                                      const std::optional<VersionName>& version);
 
   const Log& get_log() const { return log_; }
   const proto::DatasetSnapshot& get_snapshot() const {

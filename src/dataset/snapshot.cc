@@ -41,10 +41,10 @@ auto* find_element(Range& range, std::string_view value, Projection projection) 
   return found == range.end() ? nullptr : &*found;
 }
 
-template <typename Partitions>
-auto find_partition_position(Partitions& partitions, std::string_view name) {
-  return std::partition_point(partitions.begin(), partitions.end(),
-                              [&](const auto& partition) { return partition.name() < name; });
+template <typename Elements>
+auto find_name_position(Elements& elements, std::string_view name) {
+  return std::partition_point(elements.begin(), elements.end(),
+                              [&](const auto& element) { return element.name() < name; });
 }
 
 template <typename Message>
@@ -85,6 +85,10 @@ void apply_pending_change(const proto::PendingChange& change, uint64_t version,
   for (auto& [key, file] : files_by_key) *files.Add() = std::move(file);
 }
 
+bool is_in_version(const RetiredOutput& retired, uint64_t version) {
+  return retired.output().commit_version() <= version && version < retired.retire_version();
+}
+
 // Applies the changes of one entry.
 class SnapshotEditor {
  public:
@@ -122,6 +126,10 @@ class SnapshotEditor {
         return move_input(change.move());
       case DatasetChange::kVacuum:
         return apply_vacuum(change.vacuum());
+      case DatasetChange::kTag:
+        return set_tag(change.tag());
+      case DatasetChange::kUntag:
+        return delete_tag(change.untag());
       case DatasetChange::CHANGE_NOT_SET:
         break;
     }
@@ -131,7 +139,7 @@ class SnapshotEditor {
  private:
   Result<proto::Partition*> get_or_add_partition(const std::string& name) {
     auto& partitions = *snapshot_.mutable_partitions();
-    const auto position = find_partition_position(partitions, name);
+    const auto position = find_name_position(partitions, name);
     if (position != partitions.end() && position->name() == name) return &*position;
     RS_RETURN_IF_ERROR(check_relative_path(name));
     proto::Partition& added =
@@ -446,8 +454,8 @@ class SnapshotEditor {
     return {};
   }
 
-  static Status advance_states(proto::Partition& partition, const auto& paths,
-                               RetiredOutput::State earlier_state, RetiredOutput::State state) {
+  Status advance_states(proto::Partition& partition, const auto& paths,
+                        RetiredOutput::State earlier_state, RetiredOutput::State state) {
     auto& retired_outputs = *partition.mutable_retired_outputs();
     for (const std::string& path : paths) {
       const auto retired =
@@ -457,6 +465,8 @@ class SnapshotEditor {
       RS_RETURN_IF_ERROR(require(retired != retired_outputs.end(),
                                  "path={} is no retired output with state={}", path,
                                  RetiredOutput::State_Name(earlier_state)));
+      RS_RETURN_IF_ERROR(require(find_protecting_tag(snapshot_, *retired) == nullptr,
+                                 "path={} is in a tagged version", path));
       retired->set_state(state);
     }
     return {};
@@ -468,6 +478,33 @@ class SnapshotEditor {
                                       RetiredOutput::RELEASED));
     return advance_states(*partition, vacuum.deleted_paths(), RetiredOutput::RELEASED,
                           RetiredOutput::DELETED);
+  }
+
+  Status set_tag(const proto::Tag& tag) {
+    RS_RETURN_IF_ERROR(require(tag.version() < snapshot_.version(),
+                               "tag={} has version={}, which is no earlier one", tag.name(),
+                               tag.version()));
+    for (const proto::Partition& partition : snapshot_.partitions()) {
+      for (const RetiredOutput& retired : partition.retired_outputs()) {
+        RS_RETURN_IF_ERROR(require(
+            retired.state() == RetiredOutput::RETAINED || !is_in_version(retired, tag.version()),
+            "version={} cannot be tagged: its output={} has been vacuumed or deleted",
+            tag.version(), retired.output().path()));
+      }
+    }
+    auto& tags = *snapshot_.mutable_tags();
+    const auto position = find_name_position(tags, tag.name());
+    const auto index = static_cast<int>(position - tags.begin());
+    const bool exists = position != tags.end() && position->name() == tag.name();
+    (exists ? *position : insert_element(tags, index)) = tag;
+    return {};
+  }
+
+  Status delete_tag(const std::string& name) {
+    RS_RETURN_IF_ERROR(
+        require(find_tag(snapshot_, name) != nullptr, "tag={} does not exist", name));
+    snapshot_.mutable_tags()->erase(find_name_position(*snapshot_.mutable_tags(), name));
+    return {};
   }
 
   proto::DatasetSnapshot& snapshot_;
@@ -488,7 +525,7 @@ Status apply_entry(const proto::DatasetEntry& entry, proto::DatasetSnapshot& sna
 
 const proto::Partition* find_partition(const proto::DatasetSnapshot& snapshot,
                                        std::string_view name) {
-  const auto position = find_partition_position(snapshot.partitions(), name);
+  const auto position = find_name_position(snapshot.partitions(), name);
   return position != snapshot.partitions().end() && position->name() == name ? &*position : nullptr;
 }
 
@@ -520,6 +557,18 @@ const proto::Retraction* find_retraction(const proto::Partition& partition,
                                          const proto::SourceId& source) {
   for (const proto::Retraction& retraction : partition.retractions()) {
     if (is_same_source(retraction.source(), source)) return &retraction;
+  }
+  return nullptr;
+}
+
+const proto::Tag* find_tag(const proto::DatasetSnapshot& snapshot, std::string_view name) {
+  return find_element(snapshot.tags(), name, &proto::Tag::name);
+}
+
+const proto::Tag* find_protecting_tag(const proto::DatasetSnapshot& snapshot,
+                                      const RetiredOutput& retired) {
+  for (const proto::Tag& tag : snapshot.tags()) {
+    if (is_in_version(retired, tag.version())) return &tag;
   }
   return nullptr;
 }

@@ -19,6 +19,7 @@ namespace rangesort::dataset {
 // - A committed or renewed output has exactly the records of its claim's table and of the
 //   superseded outputs, less the retracted ones.
 // - An expired partition gets no output, and only retired outputs are vacuumed.
+// - No output of a tagged version is released.
 // The rules on the content of sources need their tables, so the writer of a claim applies those.
 Status apply_entry(const proto::DatasetEntry& entry, proto::DatasetSnapshot& snapshot);
 
@@ -33,6 +34,9 @@ const proto::DatasetOutput* find_live_output(const proto::Partition& partition,
                                              std::string_view path);
 const proto::Retraction* find_retraction(const proto::Partition& partition,
                                          const proto::SourceId& source);
+const proto::Tag* find_tag(const proto::DatasetSnapshot& snapshot, std::string_view name);
+const proto::Tag* find_protecting_tag(const proto::DatasetSnapshot& snapshot,
+                                      const proto::RetiredOutput& retired);
 
 // Returns kInvalidArgument, with the operator's next step, if the partition has an open
 // transaction.

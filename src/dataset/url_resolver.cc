@@ -54,18 +54,20 @@ Result<bool> UrlResolver::is_log_directory(const std::string& url) {
 }
 
 Result<OutputSelection*> UrlResolver::open_dataset(const std::string& root_url,
-                                                   std::optional<uint64_t> version) {
+                                                   const std::optional<VersionName>& version) {
   if (!datasets_.contains(root_url)) {
     RS_ASSIGN_OR_RETURN(OutputSelection selection, OutputSelection::open(root_url, version));
     datasets_.emplace(root_url, std::move(selection));
   }
   OutputSelection& selection = datasets_.at(root_url);
   const uint64_t selected_version = selection.get_snapshot().version();
-  if (version.value_or(selected_version) == selected_version) return &selection;
+  RS_ASSIGN_OR_RETURN(const uint64_t number,
+                      resolve_version(selection.get_log(), version.value_or(selected_version)));
+  if (number == selected_version) return &selection;
   return make_error(StatusCode::kInvalidArgument,
                     "the arguments name version={} and version={} of dataset={}, but a read "
                     "returns one version",
-                    selected_version, *version, root_url);
+                    selected_version, number, root_url);
 }
 
 Result<std::string> check_outside_dataset(const std::string& output_url,

@@ -27,7 +27,7 @@ class UrlResolver {
   // fixes its version: `version`, or else the newest. Returns kInvalidArgument if a later call asks
   // for another.
   Result<OutputSelection*> open_dataset(const std::string& root_url,
-                                        std::optional<uint64_t> version = std::nullopt);
+                                        const std::optional<VersionName>& version = std::nullopt);
 
   // By root URL.
   const std::map<std::string, OutputSelection>& get_datasets() const { return datasets_; }

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "dataset/lease.h"
 #include "dataset/metadata_files.h"
+#include "dataset/snapshot.h"
 #include "output/listed_files.h"
 #include "storage/gateway_reply.h"
 #include "storage/storage_errors.h"
@@ -67,12 +68,13 @@ Status delete_output(const Log& log, const proto::DatasetOutput& retired) {
 
 Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, bool is_dry_run) {
   const int64_t now_unix_ms = get_unix_ms();
-  const auto is_old = [&](const RetiredOutput& retired) {
-    return retention_ms == 0 || retired.retire_unix_ms() + retention_ms <= now_unix_ms;
+  const auto is_unneeded = [&](const RetiredOutput& retired) {
+    return (retention_ms == 0 || retired.retire_unix_ms() + retention_ms <= now_unix_ms) &&
+           find_protecting_tag(log.get_snapshot(), retired) == nullptr;
   };
   if (!is_dry_run) {
     RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) {
-      return advance_outputs(head, RetiredOutput::RETAINED, is_old);
+      return advance_outputs(head, RetiredOutput::RETAINED, is_unneeded);
     }));
     RS_RETURN_IF_ERROR(log.sync_head());
   }
@@ -81,7 +83,7 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
   for (const proto::Partition& partition : log.get_snapshot().partitions()) {
     for (const RetiredOutput& retired : partition.retired_outputs()) {
       const bool would_release =
-          is_dry_run && retired.state() == RetiredOutput::RETAINED && is_old(retired);
+          is_dry_run && retired.state() == RetiredOutput::RETAINED && is_unneeded(retired);
       if (retired.state() != RetiredOutput::RELEASED && !would_release) continue;
       const Status status = is_dry_run ? Status() : delete_output(log, retired.output());
       if (status.ok()) paths.insert(retired.output().path());
