@@ -6,7 +6,7 @@ import hashlib
 import itertools
 import time
 
-from chaos.datasets import compress_zstd, compute_digests, generate_records
+from chaos.datasets import compress_zstd, compute_digests, generate_records, join_records
 
 FILE_COUNT = 6
 MAX_FILE_RECORD_COUNT = 8000
@@ -25,8 +25,8 @@ class File:
         return {"origin": self.origin, "version": self.version,
                 "content": None if self.is_truncated else content}
 
-    def encode_content(self, name):
-        content = b"".join(self.records)
+    def encode_content(self, record_format, name):
+        content = join_records(record_format, self.records)
         if name.endswith(".gz"):
             content = gzip.compress(content, self.gzip_level, mtime=0)
         elif name.endswith(".zst"):
@@ -38,6 +38,7 @@ class ChangingInput:
     def __init__(self, load, job, generator):
         self._load = load
         self._job = job
+        self._record_format = job.dataset.record_format
         self._generator = generator
         self._name_count = 0
         self._versions = itertools.count()
@@ -66,8 +67,9 @@ class ChangingInput:
                                                [*self._change_times[1:], (None, time.monotonic())]):
             digest = None
             if all(name in files and not files[name].is_truncated for name in recorded_names):
-                digest = compute_digests([record for name in sorted(recorded_names)
-                                          for record in files[name].records])[self._job.key]
+                records = [record for name in sorted(recorded_names)
+                           for record in files[name].records]
+                digest = compute_digests(self._record_format, records)[self._job.key]
             descriptions.append({"files": {name: file.describe() for name, file in files.items()},
                                  "start": start, "end": end, "digest": digest})
         return descriptions
@@ -79,8 +81,8 @@ class ChangingInput:
         self._change_times.append((start, time.monotonic()))
 
     def _generate_records(self, max_count):
-        return generate_records(self._job.dataset.name, self._generator.randint(1, max_count),
-                                self._generator)
+        return generate_records(self._record_format, self._job.dataset.name,
+                                self._generator.randint(1, max_count), self._generator)
 
     def _draw_name(self, extension):
         self._name_count += 1
@@ -89,7 +91,7 @@ class ChangingInput:
     def _write_file(self, name, file):
         file = dataclasses.replace(file, version=next(self._versions))
         self._change_state({**self._states[-1], name: file}, self._load.storage.replace_file, name,
-                           file.encode_content(name))
+                           file.encode_content(self._record_format, name))
 
     def _remove_file(self, name, file):
         if len(self._states[-1]) > FILE_COUNT // 2:
@@ -97,7 +99,8 @@ class ChangingInput:
                                 if other != name}, self._load.storage.delete_file, name)
 
     def _add_file(self, name, file):
-        name = self._draw_name(self._generator.choice((".dat", ".dat.gz", ".dat.zst")))
+        name = self._draw_name(self._record_format.extension
+                               + self._generator.choice(("", ".gz", ".zst")))
         self._write_file(name, File(name, self._generate_records(MAX_FILE_RECORD_COUNT)))
 
     def _append_records(self, name, file):

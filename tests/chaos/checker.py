@@ -9,9 +9,11 @@ import sys
 
 from chaos.history import read_history
 from chaos.input_report import LIST_NAMES, InputReport
+from chaos.record_formats import MAX_CSV_RECORD_BYTES
 
 BALANCE_LIMIT = 1.1
 MIN_BALANCED_RECORD_COUNT = 10_000
+ROW_OVERHEAD_BYTES = 8
 MEMORY_OVERHEAD_BYTES = 32 << 20
 RETAINED_JOB_COUNT = 1000
 UNFINISHED_STATES = ("queued", "running")
@@ -294,12 +296,25 @@ def check_exit_status(history):
             yield f"{command['command']} has exit_status={command['exit_status']}, state={state}"
 
 
+def compute_row_bytes(manifest, entry):
+    """All normalized keys of a job have the size of this range's first."""
+    return (entry["content_bytes"] - len(manifest["format"]["header"])
+            + entry["record_count"] * (len(entry["first_key"]) // 2 + ROW_OVERHEAD_BYTES))
+
+
 def check_ranges_are_balanced(history):
+    """Text is balanced by row bytes, and its ranges may exceed the limit by one row."""
     for read in history.published_reads:
-        record_counts = [entry["record_count"] for entry in read["manifest"]["ranges"]]
-        mean = sum(record_counts) / max(len(record_counts), 1)
-        if mean >= MIN_BALANCED_RECORD_COUNT and max(record_counts) > BALANCE_LIMIT * mean:
-            yield f"output={read['output']} has record_counts={record_counts}"
+        manifest = read["manifest"]
+        sizes = [entry["record_count"] for entry in manifest["ranges"]]
+        if not sizes or sum(sizes) < MIN_BALANCED_RECORD_COUNT * len(sizes):
+            continue
+        excess = 0
+        if "format" in manifest:
+            sizes = [compute_row_bytes(manifest, entry) for entry in manifest["ranges"]]
+            excess = MAX_CSV_RECORD_BYTES
+        if max(sizes) > BALANCE_LIMIT * sum(sizes) / len(sizes) + excess:
+            yield f"output={read['output']} has range sizes={sizes}"
 
 
 def check_memory_budget(history):

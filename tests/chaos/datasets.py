@@ -5,10 +5,6 @@ import hashlib
 import operator
 import subprocess
 
-# Each key's fields are in memcmp order within the slice.
-KEYS = {"parcel_id=0:20,scan_time=20:8:uint-be": slice(0, 28),
-        "scan_time=20:8:uint-be": slice(20, 28)}
-
 # Each returns the parcel number and the scan time of the record at `index`.
 DISTRIBUTIONS = {
     "uniform": lambda generator, index: (generator.getrandbits(13), generator.getrandbits(2)),
@@ -33,45 +29,52 @@ def compress_in_frames(content, frame_bytes):
 
 # One for each file of a compressed dataset. The last one's header states too small a size.
 FILE_FORMATS = [
-    (".dat.gz", lambda content: gzip.compress(content, compresslevel=1)),
-    (".dat.zst", compress_zstd),
-    (".dat", bytes),
-    (".dat.zst", lambda content: compress_in_frames(content, 300_007)),
-    (".dat.zst", lambda content: compress_in_frames(content, max(len(content) - 100, 1)))]
+    (".gz", lambda content: gzip.compress(content, compresslevel=1)),
+    (".zst", compress_zstd),
+    ("", bytes),
+    (".zst", lambda content: compress_in_frames(content, 300_007)),
+    (".zst", lambda content: compress_in_frames(content, max(len(content) - 100, 1)))]
 
 
-def encode_files(contents, is_compressed):
+def encode_files(record_format, contents, is_compressed):
     """Returns the name and the stored bytes of each file."""
-    formats = FILE_FORMATS if is_compressed else [(".dat", bytes)] * FILE_COUNT
-    return [(f"{index}{extension}", encode(content))
+    formats = FILE_FORMATS if is_compressed else [("", bytes)] * FILE_COUNT
+    return [(f"{index}{record_format.extension}{extension}", encode(content))
             for index, (content, (extension, encode)) in enumerate(zip(contents, formats))]
 
 
-def compute_digests(records):
-    return {key: hashlib.sha256(b"".join(sorted(records, key=operator.itemgetter(key_slice))))
-            .hexdigest() for key, key_slice in KEYS.items()}
+def join_records(record_format, records):
+    return b"".join([record_format.header, *records])
 
 
-def generate_records(distribution, record_count, generator):
+def compute_digests(record_format, records):
+    return {key: hashlib.sha256(join_records(
+                record_format, sorted(records, key=operator.itemgetter(key_slice)))).hexdigest()
+            for key, key_slice in record_format.keys.items()}
+
+
+def generate_records(record_format, distribution, record_count, generator):
     random_size_bytes = generator.choice((8, 72))  # Compressible or not.
     records = []
     for index in range(record_count):
         parcel_number, scan_time = DISTRIBUTIONS[distribution](generator, index)
-        records.append(b"1Z999AA10123%08d%b%-72b" % (
-            parcel_number % 10**8, scan_time.to_bytes(8, "big"),
-            generator.randbytes(random_size_bytes)))
+        records.append(record_format.encode_record(
+            parcel_number, scan_time, generator.randbytes(random_size_bytes), generator))
     return records
 
 
 class Dataset:
     """`files` are shared by all jobs. Each job has its own copy of `last_file`, to delete."""
 
-    def __init__(self, distribution, record_count, generator):
+    def __init__(self, record_format, distribution, record_count, generator):
         self.name = distribution
-        records = generate_records(distribution, record_count, generator)
+        self.record_format = record_format
+        records = generate_records(record_format, distribution, record_count, generator)
         shared_count = record_count - LAST_FILE_RECORD_COUNT
         ends = [*sorted(generator.choices(range(shared_count), k=FILE_COUNT - 1)), shared_count]
-        self.files = [b"".join(records[start:end]) for start, end in zip([0, *ends], ends)]
-        self.last_file = b"".join(records[shared_count:])
+        self.files = [join_records(record_format, records[start:end])
+                      for start, end in zip([0, *ends], ends)]
+        self.last_file = join_records(record_format, records[shared_count:])
         parts = {"all": records, "shared": records[:shared_count], "last": records[shared_count:]}
-        self.digests_by_part = {name: compute_digests(part) for name, part in parts.items()}
+        self.digests_by_part = {name: compute_digests(record_format, part)
+                                for name, part in parts.items()}

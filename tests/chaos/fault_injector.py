@@ -218,7 +218,7 @@ class FaultInjector:
     def replace_staged_range(self):
         """Keeps the size. A write in place could reach a file that has just been published."""
         path = self._choose_staged_range()
-        if not path or not path.endswith((".dat", ".dat.zst")):
+        if not path or not path.endswith((".dat", ".csv", ".zst")):
             return None
         storage = self._cluster.storage
         storage.write_file("replacement", storage.read_file(path)[::-1])

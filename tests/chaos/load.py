@@ -18,9 +18,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from chaos.checker import report_history
-from chaos.datasets import DISTRIBUTIONS, KEYS, Dataset, encode_files
+from chaos.datasets import DISTRIBUTIONS, Dataset, encode_files
 from chaos.history import History
 from chaos.reader import list_manifest_paths, observe_output
+from chaos.record_formats import RECORD_FORMATS
 from chaos.scenarios import SCENARIOS, Job
 from chaos.storage_client import STORAGE_ERRORS, create_storage_client
 
@@ -45,13 +46,13 @@ class Load:
         self._is_finished = threading.Event()
         self._deadline = None
 
-    def write_datasets(self, max_record_count):
+    def write_datasets(self, record_format, max_record_count):
         generator = random.Random(f"{self._seed}-datasets")
         for distribution in generator.sample(list(DISTRIBUTIONS), DATASET_COUNT):
             record_count = generator.randint(max_record_count // 3, max_record_count)
-            dataset = Dataset(distribution, record_count, generator)
+            dataset = Dataset(record_format, distribution, record_count, generator)
             is_compressed = len(self._datasets) % 2 == 1
-            for name, content in encode_files(dataset.files, is_compressed):
+            for name, content in encode_files(record_format, dataset.files, is_compressed):
                 self.storage.write_file(f"inputs/{dataset.name}/{name}", content)
             for part, digests in dataset.digests_by_part.items():
                 self._history.record_event("dataset", name=f"{dataset.name}/{part}",
@@ -146,8 +147,9 @@ class Load:
         job_count = 0
         while time.monotonic() < end_time:
             scenario = generator.choice(SCENARIOS)
-            job = Job(f"{client_index}-{job_count}", scenario.__name__,
-                      generator.choice(self._datasets), generator.choice(list(KEYS)),
+            dataset = generator.choice(self._datasets)
+            job = Job(f"{client_index}-{job_count}", scenario.__name__, dataset,
+                      generator.choice(list(dataset.record_format.keys)),
                       generator.choice((1, 3, 5, 8, 16)),
                       "zstd" if (client_index + job_count) % 3 == 0 else "none")
             job_count += 1
@@ -238,7 +240,8 @@ def main():
     parser.add_argument("--interval", type=float, default=0, help="seconds between a client's jobs")
     parser.add_argument("--clients", type=int, default=3)
     parser.add_argument("--records", type=int, default=500_000,
-                        help="maximum count of 100-byte records in a job; all outputs are kept")
+                        help="maximum count of records in a job; all outputs are kept")
+    parser.add_argument("--format", choices=RECORD_FORMATS, default="fixed")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--history", default="history.jsonl", help="file to write")
     options = parser.parse_args()
@@ -247,7 +250,7 @@ def main():
         load = Load(options.binary, options.coordinator.split(","),
                     f"{options.storage.rstrip('/')}/chaos-{secrets.token_hex(4)}", os.environ,
                     History(file), options.seed)
-        load.write_datasets(options.records)
+        load.write_datasets(RECORD_FORMATS[options.format], options.records)
         print(f"load started in url={load.storage.url}", flush=True)
         load.run_clients(options.clients, options.duration, options.timeout, options.interval)
         load.read_all_outputs()

@@ -2,14 +2,25 @@
 
 import hashlib
 import json
+import re
 import subprocess
 
 MANIFEST_NAME = "_manifest.json"
+CSV_RECORD = re.compile(rb'[^"\n]*(?:"[^"]*"[^"\n]*)*\n')
 
 
 def list_manifest_paths(manifest):
     entries = manifest["ranges"] + manifest.get("checksum_files", [])
     return {MANIFEST_NAME, manifest["input_list"], *(entry["path"] for entry in entries)}
+
+
+def count_records(manifest, content):
+    """Returns None if `content`, which has no header, ends within a record."""
+    if "format" not in manifest:
+        record_count, remaining_bytes = divmod(len(content), manifest["record_size"])
+        return None if remaining_bytes else record_count
+    remainder, record_count = CSV_RECORD.subn(b"", content)
+    return None if remainder else record_count
 
 
 def observe_output(storage, output):
@@ -30,7 +41,8 @@ def observe_output(storage, output):
         content = storage.read_file(f"{output}/{entry['path']}") or b""
         if len(content) != entry["size_bytes"]:
             observation["problems"].append(f"path={entry['path']} has size_bytes={len(content)}")
-    digest = hashlib.sha256()
+    header = manifest.get("format", {}).get("header", "").encode()
+    digest = hashlib.sha256(header)
     for entry in manifest["ranges"]:
         content = storage.read_file(f"{output}/{entry['path']}") or b""
         if manifest.get("compression") == "zstd":
@@ -39,7 +51,9 @@ def observe_output(storage, output):
                 observation["problems"].append(
                     f"path={entry['path']} has stored_bytes={len(content)}: {result.stderr}")
             content = result.stdout
-        if not content or len(content) != entry["record_count"] * manifest["record_size"]:
+        records = content[len(header):]
+        if not (content.startswith(header) and records
+                and count_records(manifest, records) == entry["record_count"]):
             observation["problems"].append(f"path={entry['path']} has size_bytes={len(content)}")
-        digest.update(content)
+        digest.update(records)
     return {**observation, "manifest": manifest, "digest": digest.hexdigest()}

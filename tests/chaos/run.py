@@ -21,6 +21,7 @@ from chaos.checker import count_coverage, find_violations, print_coverage
 from chaos.fault_injector import FaultInjector
 from chaos.history import History, read_history
 from chaos.load import Load
+from chaos.record_formats import RECORD_FORMATS
 from support.cluster import BINARY, Cluster
 from support.process import TIMEOUT_SECONDS
 from support.storage import MinioServer, PosixStorage, S3Storage
@@ -42,7 +43,7 @@ def wait_for_cleanup(cluster, injector, load):
         time.sleep(0.1)
 
 
-def record_run(cluster, seed, duration_seconds):
+def record_run(cluster, seed, duration_seconds, format_name="fixed"):
     """Runs one seed on an empty `cluster`, and returns the history's events."""
     history_path = cluster.directory / "logs/history.jsonl"
     with open(history_path, "w") as file, ThreadPoolExecutor(1) as executor:
@@ -51,7 +52,7 @@ def record_run(cluster, seed, duration_seconds):
         injector = FaultInjector(cluster, history, random.Random(seed))
         load = Load(BINARY, injector.start_cluster(), cluster.storage.get_url("load"), environment,
                     history, seed)
-        load.write_datasets(MAX_RECORD_COUNT)
+        load.write_datasets(RECORD_FORMATS[format_name], MAX_RECORD_COUNT)
         clients = executor.submit(load.run_clients, CLIENT_COUNT, duration_seconds, TIMEOUT_SECONDS)
         injector.inject_faults(duration_seconds)
         while not clients.done():
@@ -80,7 +81,7 @@ def run_seed(arguments):
             else:
                 storage = PosixStorage(directory / "storage")
             cluster = stack.enter_context(Cluster(directory / "cluster", storage))
-            events = record_run(cluster, seed, options.duration)
+            events = record_run(cluster, seed, options.duration, options.format)
     except Exception:
         return seed, {"runner": traceback.format_exc()}, collections.Counter()
     if not (violations := find_violations(events)):
@@ -96,6 +97,7 @@ def main():
     parser.add_argument("--duration", type=float, default=12, help="seconds of faults in a run")
     parser.add_argument("--storage", nargs="+", choices=("posix", "s3"), default=("posix", "s3"),
                         help="back ends, which the seeds use in turn")
+    parser.add_argument("--format", choices=RECORD_FORMATS, default="fixed")
     options = parser.parse_args()
     options.directory = Path(tempfile.mkdtemp(prefix="rangesort-chaos-"))
     total_coverage = collections.Counter()

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from chaos.changing_input import ChangingInput
-from chaos.datasets import KEYS, Dataset
+from chaos.datasets import Dataset
 
 
 @dataclasses.dataclass
@@ -29,7 +29,7 @@ class Job:
 
     @property
     def last_file_path(self):
-        return f"last_files/{self.name}.dat"
+        return f"last_files/{self.name}{self.dataset.record_format.extension}"
 
     @property
     def changing_directory(self):
@@ -64,7 +64,7 @@ def submit_duplicates(load, job, generator):
 
 
 def submit_conflicting_jobs(load, job, generator):
-    jobs = [dataclasses.replace(job, key=key) for key in KEYS]
+    jobs = [dataclasses.replace(job, key=key) for key in job.dataset.record_format.keys]
     submit_concurrently(load, jobs)
     submit_concurrently(load, jobs)
 
@@ -78,7 +78,8 @@ def cancel_job(load, job, generator):
     if "job_id" in status:
         load.run_job_command(job, "cancel", status["job_id"])
     if generator.random() < 0.5:
-        load.submit_job(dataclasses.replace(job, key=generator.choice(list(KEYS))))
+        key = generator.choice(list(job.dataset.record_format.keys))
+        load.submit_job(dataclasses.replace(job, key=key))
 
 
 def delete_input(load, job, generator):

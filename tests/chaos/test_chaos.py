@@ -20,6 +20,13 @@ def test_history_under_random_faults_has_no_violation(cluster, seed):
 
 
 @pytest.mark.all_storages
+def test_csv_history_under_random_faults_has_no_violation(cluster):
+    events = record_run(cluster, seed=4, duration_seconds=5, format_name="csv")
+    assert find_violations(events) == {}
+    assert any(group == "faults" for group, _ in count_coverage(events))
+
+
+@pytest.mark.all_storages
 def test_load_needs_only_the_standard_library(cluster):
     cluster.start(2)
     history_path = cluster.directory / "history.jsonl"

@@ -43,6 +43,12 @@ def make_read(job_id="a", digest="first digest", record_counts=(10_000, 10_000),
             "problems": problems}
 
 
+def make_csv_read(*content_sizes):
+    ranges = [{"record_count": 10_000, "content_bytes": size, "first_key": "00"}
+              for size in content_sizes]
+    return make_read(format={"header": ""}, ranges=ranges)
+
+
 def find_failed_checks(*events):
     """Gives the events consecutive times, unless they have their own."""
     dataset = {"type": "dataset", "name": "scans",
@@ -159,6 +165,7 @@ VIOLATIONS = [
     (checker.check_exit_status, [make_command(make_status("running"), exit_status=1)]),
     (checker.check_exit_status, [make_command(make_status("succeeded"), "cancel")]),
     (checker.check_ranges_are_balanced, [SUCCESS, make_read(record_counts=[8_999, 11_001])]),
+    (checker.check_ranges_are_balanced, [SUCCESS, make_csv_read(8_700_000, 11_300_000)]),
     (checker.check_memory_budget,
      [{"type": "memory", "peak_bytes": 49 << 20, "budget_bytes": 16 << 20}]),
     (checker.check_no_leftover, [{"type": "leftover", "paths": ["part.tmp"]}]),
@@ -216,3 +223,16 @@ def test_reader_reports_partial_output(tmp_path, path, content):
     if content is not None:
         storage.write_file(f"output/{path}", content)
     assert observe_output(storage, "output")["problems"]
+
+
+@pytest.mark.parametrize(("content", "is_valid"), [
+    (b'a\n"1\n"\n2\n', True), (b'"1\n"\n2\n', False), (b'a\n"1\n"\n', False),
+    (b'a\n"1\n"\n2\n"', False)])
+def test_reader_counts_csv_records(tmp_path, content, is_valid):
+    storage = PosixClient(tmp_path)
+    storage.write_file("output/_inputs.json", b"{}")
+    storage.write_file("output/part-00000.csv", content)
+    storage.write_file("output/_manifest.json", json.dumps(
+        {"format": {"header": "a\n"}, "input_list": "_inputs.json",
+         "ranges": [{"path": "part-00000.csv", "record_count": 2}]}).encode())
+    assert (observe_output(storage, "output")["problems"] == []) == is_valid
