@@ -13,6 +13,7 @@
 #include "client/job_options.h"
 #include "client/output_globs.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "input/file_names.h"
 #include "storage/url.h"
 
@@ -175,7 +176,8 @@ Result<std::vector<output::OutputReader::Output>> OutputUrls::read_manifests() {
       RS_ASSIGN_OR_RETURN(auto manifest, output.dataset->read_manifest(output.member));
       manifests[index] = {
           output.url, std::move(manifest),
-          output.has_standalone_pin ? is_late_output_url(output.url) : output.member.is_late()};
+          output.has_standalone_pin ? is_late_output_url(output.url) : output.member.is_late(),
+          dataset::make_live_filter(*output.member.entry)};
       return {};
     }
     RS_ASSIGN_OR_RETURN(manifests[index], read_standalone_manifest(output));

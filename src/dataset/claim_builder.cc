@@ -261,6 +261,8 @@ bool accepts_new_content(const proto::Partition& partition, const proto::Transac
 
 Result<ClaimDraft> build_claim(const PartitionView& view, const proto::Transaction& transaction,
                                const proto::JobRecord& job) {
+  if (transaction.is_compaction())
+    return ClaimDraft{make_compaction_claim(transaction, job.job_id())};
   return ClaimBuilder(view, transaction, job).build_claim();
 }
 

@@ -86,6 +86,7 @@ Status JobTransaction::select_files(std::vector<proto::InputFile>& files) {
   if (!binding.transaction_id().empty()) {
     RS_ASSIGN_OR_RETURN(transaction, get_transaction(log_.get_snapshot(), binding));
   }
+  if (transaction->is_compaction()) return {};
   const PartitionView view(binding.root_url(), log_.get_snapshot(), binding.partition());
   if (request_.input_urls_size() > 1) remove_repeated_urls(files);
   RS_ASSIGN_OR_RETURN(const std::vector<UrlRecord> records,
@@ -158,6 +159,7 @@ Result<ClaimResult> JobTransaction::claim_sources(const proto::JobRecord& job) {
     // The engine refuses an empty first output unless it is requested.
     const bool needs_output =
         draft.has_new_records || !transaction->superseded_paths().empty() ||
+        !draft.claim.retractions().empty() ||
         (view.partition.outputs().empty() && job.provenance().removed_sources().empty() &&
          (request_.allow_empty() || draft.dropped_urls.empty()));
     result = {.is_committed = !needs_output};
@@ -189,6 +191,7 @@ Status JobTransaction::renew_claim(const proto::JobRecord& job) {
   for (const auto& [index, file] : job.accepted_files()) {
     totals.set_record_count(totals.record_count() + file.record_count());
     totals.set_checksum(totals.checksum() + file.checksum());
+    renewal.set_source_checksum(renewal.source_checksum() + file.sources().checksum());
   }
   const Status status = log_.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
     RS_RETURN_IF_ERROR(get_transaction(head, request_.dataset()).status());
@@ -204,16 +207,15 @@ Status JobTransaction::record_commit(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(log_.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
     if (has_committed_output(head, binding.partition(), job.job_id())) return Changes();
     // A restored state has an earlier transaction of the job.
-    const proto::Transaction* const transaction = find_open_transaction(head, binding.partition());
-    if (transaction == nullptr || transaction->claim().job_id() != job.job_id()) {
-      return make_ended_error(binding);
-    }
+    const proto::Transaction* const transaction = find_job_transaction(head, job.job_id());
+    if (transaction == nullptr) return make_ended_error(binding);
     RS_ASSIGN_OR_RETURN(auto commit, find_publication(log_, *transaction));
     if (!commit) {
       return make_error(StatusCode::kUnavailable, "output={} of job_id={} has no manifest",
                         transaction->output_path(), job.job_id());
     }
     Changes changes = {*std::move(commit)};
+    if (transaction->is_compaction()) return changes;
     proto::PendingChange pending = describe_commit_listing(job, transaction->claim());
     if (!is_empty_change(pending)) *changes.emplace_back().mutable_pending() = std::move(pending);
     return changes;

@@ -9,6 +9,7 @@
 #include "dataset/output_search.h"
 #include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "input/file_names.h"
 #include "storage/url.h"
 
@@ -169,7 +170,10 @@ Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& ou
   if (!manifest.ok() ||
       (manifest->job_id == entry.job_id() && manifest->commit_unix_ms == entry.commit_unix_ms() &&
        manifest->record_count == entry.totals().record_count() &&
-       manifest->checksum == entry.totals().checksum())) {
+       manifest->checksum == entry.totals().checksum() &&
+       (entry.source_column().spans().empty() ||
+        (manifest->source_count == count_sources(entry.source_column()) &&
+         output::sum_source_checksums(*manifest) == entry.source_column().checksum())))) {
     return manifest;
   }
   const auto describe = [](const std::string& job_id, int64_t unix_ms, uint64_t record_count,

@@ -29,8 +29,7 @@ Result<bool> may_have_other_output(const proto::JobRecord& job,
   RS_ASSIGN_OR_RETURN(const std::optional<Log> log, find_log(binding));
   if (!log) return true;
   const proto::DatasetSnapshot& snapshot = log->get_snapshot();
-  const proto::Transaction* const open = find_open_transaction(snapshot, binding.partition());
-  if (open != nullptr && open->claim().job_id() == job.job_id()) return true;
+  if (find_job_transaction(snapshot, job.job_id()) != nullptr) return true;
   const proto::Partition* const partition = find_partition(snapshot, binding.partition());
   const auto is_other = [&](const proto::DatasetOutput& output) {
     return output.job_id() == job.job_id() && output.commit_unix_ms() != known_commit_unix_ms;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "dataset/input_directories.h"
+#include "dataset/source_indexes.h"
 #include "storage/storage.h"
 
 namespace rangesort::dataset {
@@ -20,16 +21,6 @@ template <typename... Args>
 Status require(bool condition, fmt::format_string<Args...> format, Args&&... args) {
   if (condition) return {};
   return make_error(StatusCode::kFailedPrecondition, format, std::forward<Args>(args)...);
-}
-
-void add_totals(proto::RecordTotals& sum, const proto::RecordTotals& totals) {
-  sum.set_record_count(sum.record_count() + totals.record_count());
-  sum.set_checksum(sum.checksum() + totals.checksum());
-}
-
-void subtract_totals(proto::RecordTotals& sum, const proto::RecordTotals& totals) {
-  sum.set_record_count(sum.record_count() - totals.record_count());
-  sum.set_checksum(sum.checksum() - totals.checksum());
 }
 
 // Returns the first element with `value`, or null.
@@ -87,6 +78,26 @@ void apply_pending_change(const proto::PendingChange& change, uint64_t version,
 
 bool is_in_version(const RetiredOutput& retired, uint64_t version) {
   return retired.output().commit_version() <= version && version < retired.retire_version();
+}
+
+// Requires: `transaction` is no compaction, and its superseded outputs are live.
+bool supersedes_table(const proto::Partition& partition, const proto::Transaction& transaction,
+                      const std::string& table_id) {
+  return std::ranges::any_of(transaction.superseded_paths(), [&](const std::string& path) {
+    return std::ranges::count(find_live_output(partition, path)->table_ids(), table_id) > 0;
+  });
+}
+
+// Whether the compaction's output can still take the position of its inputs.
+bool can_replace_inputs(const proto::DatasetSnapshot& snapshot,
+                        const proto::Transaction& compaction) {
+  const proto::Partition& partition = *find_partition(snapshot, compaction.partition());
+  const proto::Transaction* const open = find_open_transaction(snapshot, partition.name());
+  return std::ranges::all_of(compaction.compacted_outputs(), [&](const auto& input) {
+    const proto::DatasetOutput* const live = find_live_output(partition, input.path());
+    return live != nullptr && live->commit_version() == input.commit_version() &&
+           (open == nullptr || std::ranges::count(open->superseded_paths(), input.path()) == 0);
+  });
 }
 
 // Applies the changes of one entry.
@@ -237,13 +248,54 @@ class SnapshotEditor {
     return static_cast<int>(first - outputs.begin());
   }
 
+  proto::Transaction& open_transaction(const proto::Transaction& transaction) {
+    proto::Transaction& opened = *snapshot_.add_transactions() = transaction;
+    opened.set_begin_version(snapshot_.version());
+    opened.set_begin_unix_ms(snapshot_.unix_ms());
+    opened.clear_compacted_outputs();
+    opened.clear_claim();
+    return opened;
+  }
+
+  Status begin_compaction(const proto::Transaction& compaction) {
+    RS_ASSIGN_OR_RETURN(const proto::Partition* partition, get_partition(compaction.partition()));
+    RS_RETURN_IF_ERROR(require(find_open_compaction(snapshot_, partition->name()) == nullptr &&
+                                   !compaction.superseded_paths().empty(),
+                               "partition={} has an open compaction, or superseded_paths is empty",
+                               partition->name()));
+    RS_RETURN_IF_ERROR(find_superseded_index(*partition, compaction).status());
+    RS_RETURN_IF_ERROR(check_new_path(compaction.output_path()));
+    proto::Transaction& opened = open_transaction(compaction);
+    for (const std::string& path : compaction.superseded_paths()) {
+      *opened.add_compacted_outputs() = *find_live_output(*partition, path);
+    }
+    return {};
+  }
+
+  // The totals of a rebuild must not change between its claim and its commit.
+  Status check_no_foreign_retraction(const proto::Partition& partition,
+                                     const proto::Transaction& transaction) const {
+    for (const proto::Transaction& other : snapshot_.transactions()) {
+      for (const proto::Retraction& retraction : other.claim().retractions()) {
+        RS_RETURN_IF_ERROR(require(
+            !supersedes_table(partition, transaction, retraction.source().table_id()),
+            "the open transaction of partition={} retracts a source of partition={}: finish it "
+            "with `rangesort dataset sync`, or end it with `rangesort dataset abort`",
+            other.partition(), partition.name()));
+      }
+    }
+    return {};
+  }
+
   Status begin_transaction(const proto::Transaction& transaction) {
-    RS_RETURN_IF_ERROR(check_no_transaction(transaction.partition()));
     RS_RETURN_IF_ERROR(require(find_transaction(snapshot_, transaction.transaction_id()) == nullptr,
                                "transaction_id={} is open already", transaction.transaction_id()));
+    if (transaction.is_compaction()) return begin_compaction(transaction);
+    RS_RETURN_IF_ERROR(check_no_transaction(transaction.partition()));
     RS_ASSIGN_OR_RETURN(proto::Partition* const partition,
                         get_or_add_partition(transaction.partition()));
     RS_RETURN_IF_ERROR(find_superseded_index(*partition, transaction).status());
+    RS_RETURN_IF_ERROR(check_no_foreign_retraction(*partition, transaction));
     if (std::ranges::count(transaction.superseded_paths(), transaction.output_path()) == 0) {
       RS_RETURN_IF_ERROR(check_new_path(transaction.output_path()));
     }
@@ -254,10 +306,37 @@ class SnapshotEditor {
     if (!partition->is_expired()) partition->clear_precedes_start();
     partition->set_series(transaction.series());
     partition->set_has_own_sources(transaction.has_own_sources());
-    proto::Transaction& opened = *snapshot_.add_transactions() = transaction;
-    opened.set_begin_version(snapshot_.version());
-    opened.set_begin_unix_ms(snapshot_.unix_ms());
-    opened.clear_claim();
+    open_transaction(transaction);
+    return {};
+  }
+
+  Status check_retractions(const proto::Transaction& transaction, const proto::Claim& claim) const {
+    if (claim.retractions().empty()) return {};
+    std::set<std::pair<std::string_view, uint32_t>> sources;  // Retracted, or claimed to be.
+    const auto try_add_source = [&](const proto::Retraction& retraction) {
+      return sources.emplace(retraction.source().table_id(), retraction.source().index()).second;
+    };
+    for (const proto::Partition& other : snapshot_.partitions()) {
+      std::ranges::for_each(other.retractions(), try_add_source);
+    }
+    for (const proto::Transaction& other : snapshot_.transactions()) {
+      if (&other != &transaction)
+        std::ranges::for_each(other.claim().retractions(), try_add_source);
+    }
+    const proto::Partition& partition = *find_partition(snapshot_, transaction.partition());
+    for (const proto::Retraction& retraction : claim.retractions()) {
+      const proto::SourceId& source = retraction.source();
+      const proto::SourceTableInfo* const table =
+          find_element(partition.tables(), source.table_id(), &proto::SourceTableInfo::table_id);
+      const bool needs_no_index =
+          table != nullptr && source.index() < table->row_count() &&
+          (partition.is_expired() || supersedes_table(partition, transaction, source.table_id()));
+      RS_RETURN_IF_ERROR(require(
+          (needs_no_index || can_retract_by_index(snapshot_, partition.name(), source)) &&
+              try_add_source(retraction),
+          "table_id={} index={} is no live source of a superseded output or of a source column",
+          source.table_id(), source.index()));
+    }
     return {};
   }
 
@@ -265,26 +344,11 @@ class SnapshotEditor {
     RS_ASSIGN_OR_RETURN(proto::Transaction* const transaction,
                         get_transaction(claim.transaction_id()));
     const proto::Partition& partition = *find_partition(snapshot_, transaction->partition());
-    std::set<std::string_view> table_ids;  // Those whose sources it may retract.
-    for (const std::string& path : transaction->superseded_paths()) {
-      const auto& ids = find_live_output(partition, path)->table_ids();
-      table_ids.insert(ids.begin(), ids.end());
+    if (transaction->is_compaction()) {
+      *transaction->mutable_claim() = make_compaction_claim(*transaction, claim.job_id());
+      return {};
     }
-    std::set<std::pair<std::string_view, uint32_t>> sources;
-    for (const proto::Retraction& retraction : partition.retractions()) {
-      sources.emplace(retraction.source().table_id(), retraction.source().index());
-    }
-    for (const proto::Retraction& retraction : claim.retractions()) {
-      const proto::SourceId& source = retraction.source();
-      const proto::SourceTableInfo* const table =
-          find_element(partition.tables(), source.table_id(), &proto::SourceTableInfo::table_id);
-      RS_RETURN_IF_ERROR(
-          require(table != nullptr && source.index() < table->row_count() &&
-                      (partition.is_expired() || table_ids.contains(source.table_id())) &&
-                      sources.emplace(source.table_id(), source.index()).second,
-                  "table_id={} index={} is no live source of a superseded output",
-                  source.table_id(), source.index()));
-    }
+    RS_RETURN_IF_ERROR(check_retractions(*transaction, claim));
     RS_RETURN_IF_ERROR(require(find_element(partition.tables(), claim.table().table_id(),
                                             &proto::SourceTableInfo::table_id) == nullptr,
                                "table_id={} is committed already", claim.table().table_id()));
@@ -296,38 +360,54 @@ class SnapshotEditor {
   }
 
   Status check_claimed_output(const proto::Transaction& transaction, const std::string& job_id,
-                              const proto::RecordTotals& totals) {
+                              const proto::RecordTotals& totals, uint64_t source_checksum) {
     const proto::Claim& claim = transaction.claim();
     RS_RETURN_IF_ERROR(require(transaction.has_claim() && claim.job_id() == job_id,
                                "job_id={} has no claim in transaction_id={}", job_id,
                                transaction.transaction_id()));
-    RS_RETURN_IF_ERROR(require(!find_partition(snapshot_, transaction.partition())->is_expired(),
-                               "partition={} has expired, and takes no output",
-                               transaction.partition()));
+    RS_RETURN_IF_ERROR(
+        require(transaction.is_compaction() ||
+                    !find_partition(snapshot_, transaction.partition())->is_expired(),
+                "partition={} has expired, and takes no output", transaction.partition()));
     const proto::RecordTotals expected = compute_output_totals(snapshot_, transaction, claim);
-    return require(is_same_totals(totals, expected),
-                   "job_id={} has record_count={} and checksum={:016x}, but its claim has "
-                   "record_count={} and checksum={:016x}",
-                   job_id, totals.record_count(), totals.checksum(), expected.record_count(),
-                   expected.checksum());
+    RS_RETURN_IF_ERROR(
+        require(is_same_totals(totals, expected),
+                "job_id={} has record_count={} and checksum={:016x}, but its claim has "
+                "record_count={} and checksum={:016x}",
+                job_id, totals.record_count(), totals.checksum(), expected.record_count(),
+                expected.checksum()));
+    return require(
+        source_checksum == claim.source_column().checksum(),
+        "job_id={} has source_checksum={:016x}, but its claim has source_checksum={:016x}", job_id,
+        source_checksum, claim.source_column().checksum());
   }
 
   Status check_renewal(const proto::ClaimRenewal& renewal) {
     RS_ASSIGN_OR_RETURN(const proto::Transaction* const transaction,
                         get_transaction(renewal.transaction_id()));
-    return check_claimed_output(*transaction, renewal.job_id(), renewal.totals());
+    RS_RETURN_IF_ERROR(
+        require(!transaction->is_compaction() || can_replace_inputs(snapshot_, *transaction),
+                "a rebuild or an expiry has taken an output that output={} compacts",
+                transaction->output_path()));
+    return check_claimed_output(*transaction, renewal.job_id(), renewal.totals(),
+                                renewal.source_checksum());
+  }
+
+  void add_retired_output(proto::Partition& partition, const proto::DatasetOutput& output,
+                          const std::string& successor_path) {
+    RetiredOutput& retired = *partition.add_retired_outputs();
+    *retired.mutable_output() = output;
+    retired.set_retire_version(snapshot_.version());
+    retired.set_retire_unix_ms(snapshot_.unix_ms());
+    retired.set_successor_path(successor_path);
+    if (output.path() == successor_path) retired.set_state(RetiredOutput::DELETED);
   }
 
   // Retires `count` outputs from `index` on.
   void retire_outputs(proto::Partition& partition, int index, int count,
                       const std::string& successor_path) {
     for (int offset = 0; offset < count; ++offset) {
-      RetiredOutput& retired = *partition.add_retired_outputs();
-      *retired.mutable_output() = partition.outputs(index + offset);
-      retired.set_retire_version(snapshot_.version());
-      retired.set_retire_unix_ms(snapshot_.unix_ms());
-      retired.set_successor_path(successor_path);
-      if (retired.output().path() == successor_path) retired.set_state(RetiredOutput::DELETED);
+      add_retired_output(partition, partition.outputs(index + offset), successor_path);
     }
     partition.mutable_outputs()->DeleteSubrange(index, count);
     proto::PendingChange change;
@@ -342,21 +422,44 @@ class SnapshotEditor {
 
   Status add_output(const proto::Transaction& transaction, proto::DatasetOutput output,
                     proto::Partition& partition) {
-    RS_RETURN_IF_ERROR(check_claimed_output(transaction, output.job_id(), output.totals()));
-    RS_ASSIGN_OR_RETURN(const int index, find_superseded_index(partition, transaction));
-    const int superseded_count = transaction.superseded_paths_size();
+    RS_RETURN_IF_ERROR(check_claimed_output(transaction, output.job_id(), output.totals(),
+                                            output.source_column().checksum()));
     output.set_path(transaction.output_path());
     output.set_commit_version(snapshot_.version());
     output.clear_table_ids();
+    output.clear_retracted_sources();
+    output.clear_source_column();
+    if (const proto::SourceColumn& column = transaction.claim().source_column();
+        !column.spans().empty()) {
+      *output.mutable_source_column() = column;
+    }
+    if (transaction.is_compaction() && !can_replace_inputs(snapshot_, transaction)) {
+      add_retired_output(partition, output, transaction.superseded_paths(0));
+      return {};
+    }
+    RS_ASSIGN_OR_RETURN(const int index, find_superseded_index(partition, transaction));
+    const int superseded_count = transaction.superseded_paths_size();
     for (int offset = 0; offset < superseded_count; ++offset) {
       output.mutable_table_ids()->MergeFrom(partition.outputs(index + offset).table_ids());
     }
     if (transaction.claim().has_table()) {
       output.add_table_ids(transaction.claim().table().table_id());
     }
+    inherit_retractions(transaction.compacted_outputs(), partition, output);
     retire_outputs(partition, index, superseded_count, output.path());
     insert_element(*partition.mutable_outputs(), index) = std::move(output);
     return {};
+  }
+
+  // Makes the readers of the live output that has the source, if any, omit its records.
+  static void omit_source(proto::Partition& partition, const proto::Retraction& retraction) {
+    for (proto::DatasetOutput& output : *partition.mutable_outputs()) {
+      const std::optional<uint32_t> index = find_source_index(output, retraction.source());
+      if (!index) continue;
+      proto::RetractedSource& source = *output.add_retracted_sources();
+      source.set_index(*index);
+      *source.mutable_totals() = retraction.totals();
+    }
   }
 
   Status commit_transaction(const proto::Commit& commit) {
@@ -366,9 +469,11 @@ class SnapshotEditor {
     const proto::Claim& claim = transaction.claim();
     if (commit.has_output()) {
       RS_RETURN_IF_ERROR(add_output(transaction, commit.output(), *partition));
+      if (transaction.is_compaction()) return {};
     } else {
       RS_RETURN_IF_ERROR(
-          require(transaction.has_claim() && claim.table().totals().record_count() == 0 &&
+          require(transaction.has_claim() && !transaction.is_compaction() &&
+                      claim.table().totals().record_count() == 0 &&
                       (claim.retractions().empty() || partition->is_expired()),
                   "transaction_id={} needs a claim, and an output if that adds or retracts records",
                   commit.transaction_id()));
@@ -377,7 +482,11 @@ class SnapshotEditor {
       (*partition->add_tables() = claim.table()).set_commit_version(snapshot_.version());
     }
     for (const proto::Retraction& retraction : claim.retractions()) {
-      (*partition->add_retractions() = retraction).set_version(snapshot_.version());
+      RS_ASSIGN_OR_RETURN(
+          proto::Partition* const owner,
+          get_partition(find_table_owner(snapshot_, retraction.source().table_id())->name()));
+      (*owner->add_retractions() = retraction).set_version(snapshot_.version());
+      omit_source(*owner, retraction);
     }
     apply_pending_change(claim.pending(), snapshot_.version(), *partition->mutable_pending_files());
     *partition->mutable_request() = transaction.request();
@@ -474,6 +583,10 @@ class SnapshotEditor {
 
   Status apply_vacuum(const proto::Vacuum& vacuum) {
     RS_ASSIGN_OR_RETURN(proto::Partition* const partition, get_partition(vacuum.partition()));
+    for (const std::string& path : vacuum.released_paths()) {
+      RS_RETURN_IF_ERROR(
+          require(!is_being_compacted(snapshot_, path), "an open compaction reads path={}", path));
+    }
     RS_RETURN_IF_ERROR(advance_states(*partition, vacuum.released_paths(), RetiredOutput::RETAINED,
                                       RetiredOutput::RELEASED));
     return advance_states(*partition, vacuum.deleted_paths(), RetiredOutput::RELEASED,
@@ -536,7 +649,51 @@ const proto::Transaction* find_transaction(const proto::DatasetSnapshot& snapsho
 
 const proto::Transaction* find_open_transaction(const proto::DatasetSnapshot& snapshot,
                                                 std::string_view partition_name) {
-  return find_element(snapshot.transactions(), partition_name, &proto::Transaction::partition);
+  for (const proto::Transaction& open : snapshot.transactions()) {
+    if (open.partition() == partition_name && !open.is_compaction()) return &open;
+  }
+  return nullptr;
+}
+
+const proto::Transaction* find_open_compaction(const proto::DatasetSnapshot& snapshot,
+                                               std::string_view partition_name) {
+  for (const proto::Transaction& open : snapshot.transactions()) {
+    if (open.partition() == partition_name && open.is_compaction()) return &open;
+  }
+  return nullptr;
+}
+
+const proto::Transaction* find_job_transaction(const proto::DatasetSnapshot& snapshot,
+                                               std::string_view job_id) {
+  for (const proto::Transaction& open : snapshot.transactions()) {
+    if (open.has_claim() && open.claim().job_id() == job_id) return &open;
+  }
+  return nullptr;
+}
+
+const proto::Partition* find_table_owner(const proto::DatasetSnapshot& snapshot,
+                                         std::string_view table_id) {
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    if (find_element(partition.tables(), table_id, &proto::SourceTableInfo::table_id) != nullptr) {
+      return &partition;
+    }
+  }
+  return nullptr;
+}
+
+bool is_being_compacted(const proto::DatasetSnapshot& snapshot, std::string_view path) {
+  return std::ranges::any_of(snapshot.transactions(), [&](const proto::Transaction& open) {
+    return open.is_compaction() && std::ranges::count(open.superseded_paths(), path) > 0;
+  });
+}
+
+bool can_retract_by_index(const proto::DatasetSnapshot& snapshot, std::string_view partition_name,
+                          const proto::SourceId& source) {
+  const proto::Partition* const owner = find_table_owner(snapshot, source.table_id());
+  if (owner == nullptr || find_indexing_output(*owner, source) == nullptr) return false;
+  const proto::Transaction* const open = find_open_transaction(snapshot, owner->name());
+  return owner->name() == partition_name || open == nullptr ||
+         !supersedes_table(*owner, *open, source.table_id());
 }
 
 Status check_no_open_transaction(const proto::DatasetSnapshot& snapshot,
@@ -591,16 +748,31 @@ bool is_path_used(const proto::DatasetSnapshot& snapshot, std::string_view path)
   return std::ranges::any_of(snapshot.transactions(), is_related, &proto::Transaction::output_path);
 }
 
+proto::Claim make_compaction_claim(const proto::Transaction& compaction,
+                                   const std::string& job_id) {
+  proto::Claim claim;
+  claim.set_transaction_id(compaction.transaction_id());
+  claim.set_job_id(job_id);
+  *claim.mutable_source_column() =
+      describe_compacted_output(compaction.compacted_outputs()).source_column();
+  return claim;
+}
+
 proto::RecordTotals compute_output_totals(const proto::DatasetSnapshot& snapshot,
                                           const proto::Transaction& transaction,
                                           const proto::Claim& claim) {
+  if (transaction.is_compaction()) {
+    return describe_compacted_output(transaction.compacted_outputs()).totals();
+  }
   const proto::Partition& partition = *find_partition(snapshot, transaction.partition());
   proto::RecordTotals totals = claim.table().totals();
   for (const std::string& path : transaction.superseded_paths()) {
-    add_totals(totals, find_live_output(partition, path)->totals());
+    add_totals(totals, get_live_totals(*find_live_output(partition, path)));
   }
   for (const proto::Retraction& retraction : claim.retractions()) {
-    subtract_totals(totals, retraction.totals());
+    if (supersedes_table(partition, transaction, retraction.source().table_id())) {
+      subtract_totals(totals, retraction.totals());
+    }
   }
   return totals;
 }
@@ -608,7 +780,7 @@ proto::RecordTotals compute_output_totals(const proto::DatasetSnapshot& snapshot
 proto::RecordTotals sum_live_totals(const proto::Partition& partition) {
   proto::RecordTotals totals;
   for (const proto::DatasetOutput& output : partition.outputs())
-    add_totals(totals, output.totals());
+    add_totals(totals, get_live_totals(output));
   return totals;
 }
 

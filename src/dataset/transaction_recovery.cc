@@ -34,6 +34,9 @@ Result<std::optional<proto::DatasetChange>> find_publication(
   output.set_commit_unix_ms(manifest->commit_unix_ms);
   output.mutable_totals()->set_record_count(manifest->record_count);
   output.mutable_totals()->set_checksum(manifest->checksum);
+  if (const uint64_t checksum = output::sum_source_checksums(*manifest); checksum != 0) {
+    output.mutable_source_column()->set_checksum(checksum);
+  }
   return change;
 }
 

@@ -70,7 +70,8 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
   const int64_t now_unix_ms = get_unix_ms();
   const auto is_unneeded = [&](const RetiredOutput& retired) {
     return (retention_ms == 0 || retired.retire_unix_ms() + retention_ms <= now_unix_ms) &&
-           find_protecting_tag(log.get_snapshot(), retired) == nullptr;
+           find_protecting_tag(log.get_snapshot(), retired) == nullptr &&
+           !is_being_compacted(log.get_snapshot(), retired.output().path());
   };
   if (!is_dry_run) {
     RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) {

@@ -14,6 +14,8 @@ inline std::vector<std::string> list_file_urls(const std::string& output_url,
   std::vector<std::string> urls = {storage::join_url(output_url, manifest.input_list_path)};
   for (const ManifestRange& range : manifest.ranges) {
     urls.push_back(storage::join_url(output_url, range.path));
+    if (range.sources.path.empty()) continue;
+    urls.push_back(storage::join_url(output_url, range.sources.path));
   }
   for (const ChecksumFile& file : manifest.checksum_files) {
     urls.push_back(storage::join_url(output_url, file.path));

@@ -11,6 +11,7 @@
 #include "output/block_index.h"
 #include "output/columns.h"
 #include "output/json_document.h"
+#include "output/source_column.h"
 #include "proto/output_file.h"
 #include "sort/record_format.h"
 #include "storage/extents.h"
@@ -211,6 +212,25 @@ Result<proto::InputFile> pin_range_file(const std::string& output_url, const Man
   return pin_listed_file(output_url, range.path, range.size_bytes);
 }
 
+Result<proto::SourceColumnFile> pin_source_column(const std::string& output_url,
+                                                  const Manifest& manifest,
+                                                  const ManifestRange& range) {
+  RS_CHECK(manifest.source_count > 0);
+  proto::SourceColumnFile column;
+  column.set_record_count(range.record_count);
+  column.set_source_count(manifest.source_count);
+  if (manifest.source_count == 1) return column;
+  RS_ASSIGN_OR_RETURN(
+      const proto::InputFile file,
+      pin_listed_file(output_url, range.sources.path,
+                      get_source_column_bytes(range.record_count, manifest.source_count)));
+  column.set_url(file.url());
+  column.set_version(file.version());
+  column.set_seed(range.sources.seed);
+  column.set_checksum(range.sources.checksum);
+  return column;
+}
+
 void describe_range_content(const Manifest& manifest, const ManifestRange& range,
                             proto::InputFile& file) {
   if (!manifest.is_compressed()) return;
@@ -254,6 +274,9 @@ Status validate_manifest(const Manifest& manifest) {
   for (const ManifestRange& range : manifest.ranges) {
     RS_RETURN_IF_ERROR(validate_range_size(manifest, range));
     RS_RETURN_IF_ERROR(validate_range(format, previous, range));
+    if (manifest.source_count > 1 || range.sources != RangeSources()) {
+      RS_RETURN_IF_ERROR(validate_path(range.sources.path));
+    }
     if (range.continues_previous != continued_flags[paths.size()]) {
       return make_data_loss_error("range {}: continues_previous={} contradicts first_key",
                                   range.path, range.continues_previous);

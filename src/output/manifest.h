@@ -27,6 +27,15 @@ inline constexpr uint32_t kTextManifestFormatVersion = 4;
 inline constexpr uint32_t kColumnsManifestFormatVersion = 5;
 using storage::kManifestName;
 
+// As proto::SourceColumnFile. Empty unless the output has more than one source.
+struct RangeSources {
+  std::string path;  // Relative to the output URL.
+  uint64_t seed = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const RangeSources&) const = default;
+};
+
 struct ManifestRange {
   std::string path;  // Relative to the output URL.
   uint64_t record_count = 0;
@@ -37,6 +46,7 @@ struct ManifestRange {
   bool continues_previous = false;
   uint64_t block_digest = 0;   // See block_checksums.h.
   uint64_t content_bytes = 0;  // Only of text: decompressed, with any header.
+  RangeSources sources;
 
   bool operator==(const ManifestRange&) const = default;
 };
@@ -125,6 +135,7 @@ struct Manifest {
   std::optional<DatasetMembership> dataset;  // Absent from standalone and adopted outputs.
   std::optional<text::TextSchema> text;      // Its options are canonical, and have `key`.
   RejectedRecords rejected;
+  uint32_t source_count = 0;  // 0 if there is no source column.
 
   uint64_t count_units(const ManifestRange& range) const {
     return text ? range.content_bytes : range.record_count;
@@ -136,6 +147,12 @@ struct Manifest {
 
 // Returns the key and the format, as in the request of the output's job.
 proto::RecordFormat make_record_format(const Manifest& manifest);
+
+inline uint64_t sum_source_checksums(const Manifest& manifest) {
+  uint64_t sum = 0;
+  for (const ManifestRange& range : manifest.ranges) sum += range.sources.checksum;
+  return sum;
+}
 
 // The block checksums of one range; for text, the entries of block_index.h.
 struct ChecksumLocation {
@@ -163,6 +180,11 @@ Result<std::vector<bool>> find_continued_ranges(const Manifest& manifest);
 Result<proto::InputFile> pin_listed_file(const std::string& output_url, const std::string& path,
                                          uint64_t size_bytes);
 Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range);
+
+// Likewise. Requires: the output has a source column.
+Result<proto::SourceColumnFile> pin_source_column(const std::string& output_url,
+                                                  const Manifest& manifest,
+                                                  const ManifestRange& range);
 
 // Gives `file`, the pinned file of `range`, its compression and its decompressed size.
 void describe_range_content(const Manifest& manifest, const ManifestRange& range,

@@ -43,19 +43,30 @@ OutputJson encode_range(const ManifestRange& range, bool has_block_checksums) {
                       {"continues_previous", range.continues_previous}};
   if (range.content_bytes > 0) value["content_bytes"] = range.content_bytes;
   if (has_block_checksums) value["block_digest"] = format_checksum(range.block_digest);
+  if (const auto& [path, seed, checksum] = range.sources; !path.empty()) {
+    value["sources"] = {
+        {"path", path}, {"seed", format_checksum(seed)}, {"checksum", format_checksum(checksum)}};
+  }
   return value;
 }
 
+RangeSources decode_sources(const JsonField& sources) {
+  return {sources["path"].get_string(), sources["seed"].get_checksum(),
+          sources["checksum"].get_checksum()};
+}
+
 ManifestRange decode_range(const JsonField& range) {
-  return {.path = range["path"].get_string(),
-          .record_count = range["record_count"].get_unsigned(),
-          .size_bytes = range["size_bytes"].get_unsigned(),
-          .checksum = range["checksum"].get_checksum(),
-          .first_key = range["first_key"].get_hex_bytes(),
-          .last_key = range["last_key"].get_hex_bytes(),
-          .continues_previous = range["continues_previous"].get_boolean(),
-          .block_digest = range.get_optional("block_digest").get_checksum(),
-          .content_bytes = range.get_optional("content_bytes").get_unsigned()};
+  return {
+      .path = range["path"].get_string(),
+      .record_count = range["record_count"].get_unsigned(),
+      .size_bytes = range["size_bytes"].get_unsigned(),
+      .checksum = range["checksum"].get_checksum(),
+      .first_key = range["first_key"].get_hex_bytes(),
+      .last_key = range["last_key"].get_hex_bytes(),
+      .continues_previous = range["continues_previous"].get_boolean(),
+      .block_digest = range.get_optional("block_digest").get_checksum(),
+      .content_bytes = range.get_optional("content_bytes").get_unsigned(),
+      .sources = range.has_member("sources") ? decode_sources(range["sources"]) : RangeSources()};
 }
 
 OutputJson encode_checksum_file(const ChecksumFile& file) {
@@ -116,6 +127,7 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.program_version = root["program_version"].get_string();
   manifest.submit_unix_ms = root["submit_time"].get_unix_ms();
   manifest.commit_unix_ms = root["commit_time"].get_unix_ms();
+  manifest.source_count = root.get_optional("source_count").get_unsigned(UINT32_MAX);
   manifest.input_list_path = root["input_list"].get_string();
   manifest.input_warning = root.get_optional("input_warning").get_bytes();
   manifest.block_record_count =
@@ -231,6 +243,7 @@ std::string serialize_manifest(const Manifest& manifest) {
   if (manifest.rejected.record_count > 0) {
     writer.add_member("rejected", encode_rejected_records(manifest.rejected));
   }
+  if (manifest.source_count > 0) writer.add_member("source_count", manifest.source_count);
   writer.add_member("program_version", manifest.program_version);
   writer.add_member("submit_time", format_timestamp(manifest.submit_unix_ms));
   writer.add_member("commit_time", format_timestamp(manifest.commit_unix_ms));

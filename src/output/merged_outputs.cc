@@ -20,7 +20,7 @@ using Batch = std::span<const OutputReader::Output>;
 Result<std::vector<Batch>> divide_outputs(Batch outputs, uint64_t max_batch_bytes) {
   std::vector<uint64_t> list_bytes(outputs.size());
   RS_RETURN_IF_ERROR(run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) {
-    const auto& [url, manifest, is_late] = outputs[index];
+    const auto& [url, manifest, is_late, omitted_sources] = outputs[index];
     const auto file = storage::pin_file(storage::join_url(url, manifest.input_list_path));
     if (file.ok()) list_bytes[index] = file->size_bytes();
     return keep_outage(file.status());  // read_sources reports any other error.

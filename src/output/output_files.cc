@@ -8,14 +8,18 @@
 
 namespace rangesort::output {
 
-OutputFiles::OutputFiles(std::string output_url, const Manifest& manifest)
+OutputFiles::OutputFiles(std::string output_url, const Manifest& manifest,
+                         SourceFilter omitted_sources)
     : output_url_(std::move(output_url)),
       manifest_(manifest),
+      omitted_sources_(std::move(omitted_sources)),
+      source_columns_(omitted_sources_.empty() ? 0 : manifest.ranges.size()),
       range_starts_{0},
       unit_starts_{0},
       checksum_locations_(locate_block_checksums(manifest)),
       checksum_readers_(manifest.checksum_files.size()),
       readers_(manifest.ranges.size()) {
+  RS_CHECK(omitted_sources_.empty() || omitted_sources_.size() == manifest.source_count);
   for (const ManifestRange& range : manifest.ranges) {
     range_starts_.push_back(range_starts_.back() + range.record_count);
     unit_starts_.push_back(unit_starts_.back() + manifest.count_units(range));
@@ -34,6 +38,9 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
   if (positions.begin >= positions.end) return absl::OkStatus();
   const size_t first_index = find_range_index(positions.begin);
   const size_t range_count = find_range_index(positions.end - 1) + 1 - first_index;
+  if (manifest_.text && !omitted_sources_.empty() && !syntax_) {
+    RS_ASSIGN_OR_RETURN(syntax_, text::RecordSyntax::parse(*manifest_.text));
+  }
   if (manifest_.has_block_checksums()) {
     const size_t first_file_index = checksum_locations_[first_index].file_index;
     const size_t file_count =
@@ -53,6 +60,9 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
     if (readers_[index]) return absl::OkStatus();
     const ManifestRange& range = manifest_.ranges[index];
     RS_ASSIGN_OR_RETURN(proto::InputFile file, pin_range_file(output_url_, range));
+    if (!omitted_sources_.empty()) {
+      RS_ASSIGN_OR_RETURN(source_columns_[index], pin_source_column(output_url_, manifest_, range));
+    }
     RangeBlocks blocks = {.unit_size = manifest_.record_size,
                           .block_unit_count = get_block_record_count(manifest_.record_size),
                           .block_digest = range.block_digest,

@@ -5,12 +5,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
 #include "output/manifest.h"
 #include "output/range_reader.h"
+#include "output/source_column.h"
 
 namespace rangesort::output {
 
@@ -18,9 +20,11 @@ namespace rangesort::output {
 // `manifest` must outlive it. Not thread-safe.
 class OutputFiles {
  public:
-  OutputFiles(std::string output_url, const Manifest& manifest);
+  // Requires: `omitted_sources` is empty, or has the manifest's source count.
+  OutputFiles(std::string output_url, const Manifest& manifest, SourceFilter omitted_sources = {});
 
   const Manifest& get_manifest() const { return manifest_; }
+  const SourceFilter& get_omitted_sources() const { return omitted_sources_; }
 
   // Returns the position of a range's first record; for the range count, the record count.
   uint64_t get_range_start(size_t range_index) const { return range_starts_[range_index]; }
@@ -35,16 +39,25 @@ class OutputFiles {
   // Returns the number of units before the first record of each range.
   uint64_t get_header_bytes() const { return manifest_.text ? manifest_.text->header.size() : 0; }
 
-  // Opens, concurrently, the ranges that hold `positions`. Returns kDataLoss if a range file or
-  // its checksum file is absent or has the wrong size.
+  // Opens, concurrently, the ranges that hold `positions`. Returns kDataLoss if a range file, its
+  // checksum file or a source column that the filter needs is absent or has the wrong size.
   Status open_ranges(RecordInterval positions);
 
   // Requires: the range is open.
   const RangeReader& get_reader(size_t range_index) const { return *readers_[range_index]; }
+  // Requires: the range is open, and sources are omitted.
+  const proto::SourceColumnFile& get_source_column(size_t range_index) const {
+    return source_columns_[range_index];
+  }
+  // Likewise. Returns null for records of fixed width.
+  const text::RecordSyntax* get_syntax() const { return syntax_ ? &*syntax_ : nullptr; }
 
  private:
   std::string output_url_;
   const Manifest& manifest_;
+  std::optional<text::RecordSyntax> syntax_;  // Of text, once a range is open to omit sources.
+  SourceFilter omitted_sources_;
+  std::vector<proto::SourceColumnFile> source_columns_;  // By range, if sources are omitted.
   std::vector<uint64_t> range_starts_;
   std::vector<uint64_t> unit_starts_;
   std::vector<ChecksumLocation> checksum_locations_;                   // By range.

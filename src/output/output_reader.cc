@@ -44,7 +44,7 @@ Result<OutputFormat> find_common_format(std::span<const OutputReader::Output> ou
   });
   const OutputReader::Output& first = with_columns == outputs.end() ? outputs[0] : *with_columns;
   RS_ASSIGN_OR_RETURN(OutputFormat common_format, OutputFormat::parse(first.manifest));
-  for (const auto& [url, manifest, is_late] : outputs) {
+  for (const auto& [url, manifest, is_late, omitted_sources] : outputs) {
     RS_ASSIGN_OR_RETURN(const OutputFormat format, OutputFormat::parse(manifest));
     if (common_format.can_merge_with(format)) continue;
     return make_error(StatusCode::kInvalidArgument,
@@ -111,8 +111,9 @@ Result<std::string> OutputReader::get_columns() const {
 }
 
 Status OutputReader::check_files() const {
-  for (const auto& [url, manifest, is_late] : outputs_) {
-    RS_RETURN_IF_ERROR(OutputFiles(url, manifest).open_ranges({0, manifest.record_count}));
+  for (const auto& [url, manifest, is_late, omitted_sources] : outputs_) {
+    RS_RETURN_IF_ERROR(
+        OutputFiles(url, manifest, omitted_sources).open_ranges({0, manifest.record_count}));
   }
   return absl::OkStatus();
 }
@@ -122,8 +123,9 @@ Status OutputReader::read_records(const RecordSelection& selection,
   std::deque<OutputFiles> files;
   std::vector<RecordLocator> locators;
   locators.reserve(outputs_.size());
-  for (const auto& [url, manifest, is_late] : outputs_) {
-    locators.emplace_back(files.emplace_back(url, manifest), format_, outputs_.size());
+  for (const auto& [url, manifest, is_late, omitted_sources] : outputs_) {
+    locators.emplace_back(files.emplace_back(url, manifest, omitted_sources), format_,
+                          outputs_.size());
   }
   RS_ASSIGN_OR_RETURN(const std::vector<SelectedInterval> intervals,
                       locate_selection(selection, format_, locators, mark_late_outputs(outputs_)));

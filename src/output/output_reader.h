@@ -20,7 +20,8 @@ class OutputReader {
   struct Output {
     std::string url;
     Manifest manifest;
-    bool is_late = false;  // It has no effect on the boundaries of shards.
+    bool is_late = false;          // It has no effect on the boundaries of shards.
+    SourceFilter omitted_sources;  // They have none either.
   };
 
   // Returns kInvalidArgument if the outputs differ in key, format or columns, or if their merge

@@ -113,6 +113,13 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
     manifest.record_count += file.record_count();
     manifest.checksum += file.checksum();
     publication.data_files.push_back({file.url(), path, file.version()});
+    const proto::SourceColumnFile& column = file.sources();
+    manifest.source_count = column.source_count();
+    if (column.url().empty()) continue;
+    const std::string column_path = storage.get_published_path(
+        request.output_url(), column.url(), fmt::format("_sources-{:05}.bin", index));
+    manifest.ranges.back().sources = {column_path, column.seed(), column.checksum()};
+    publication.data_files.push_back({column.url(), column_path, column.version()});
   }
   RS_ASSIGN_OR_RETURN(const std::vector<bool> continued_flags, find_continued_ranges(manifest));
   for (size_t index = 0; index < range_count; ++index) {
@@ -233,6 +240,7 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   }
   request.set_columns(manifest->columns);
   request.set_stable(manifest->stable);
+  request.set_stores_sources(manifest->source_count > 0);
   request.set_compression(manifest->compression);
   for (uint32_t index = 0; index < manifest->ranges.size(); ++index) {
     const ManifestRange& range = manifest->ranges[index];

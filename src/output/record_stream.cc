@@ -6,6 +6,7 @@
 #include "base/sizes.h"
 #include "base/threads.h"
 #include "output/range_decoder.h"
+#include "output/source_omission.h"
 #include "sort/checksum.h"
 
 namespace rangesort::output {
@@ -92,8 +93,8 @@ Result<RecordChunk> RecordStream::read_chunk() {
     pending_chunks_.pop_front();
     RS_ASSIGN_OR_RETURN(const ReadResult result, pending.result.get());
     file_checksum_ += result.record_checksum;
-    if (pending.rows)
-      pending.chunk = {pending.rows, pending.rows->get_span().first(result.row_bytes)};
+    if (pending.rows) pending.chunk = {pending.rows, pending.rows->get_span()};
+    pending.chunk.records = pending.chunk.records.first(result.size_bytes);
     if (pending.is_last_of_file) files_.get_reader(pending.range_index).release_checksums();
     if (pending.needs_file_checksum && pending.is_last_of_file) {
       RS_RETURN_IF_ERROR(check_range_checksum(files_.get_manifest().ranges[pending.range_index],
@@ -128,20 +129,26 @@ Status RecordStream::start_read() {
   const std::span<std::byte> bytes = buffer->get_span().first(size_bytes);
   const uint64_t selected_end =
       std::clamp(positions_.end, range_start + units.begin, range_start + plan.units.end);
-  const std::span<const std::byte> records =
+  const std::span<std::byte> records =
       bytes.subspan((units.begin - plan.blocks.begin) * unit_size,
                     (selected_end - range_start - units.begin) * unit_size);
   const bool needs_file_checksum =
       !manifest.has_block_checksums() && positions_.begin <= range_start && range_end <= read_end_;
-  const auto read_records = [=, &reader, syntax = row_syntax_,
+  const auto read_records = [=, &reader, &files = files_, syntax = row_syntax_,
                              row_buffer = rows.get()]() -> Result<ReadResult> {
     RS_RETURN_IF_ERROR(reader.read_blocks(plan.blocks, bytes));
-    ReadResult result;
+    ReadResult result{.size_bytes = records.size()};
     if (needs_file_checksum)
       result.record_checksum = sort::compute_record_checksum(bytes, unit_size);
-    if (syntax != nullptr) {
-      RS_ASSIGN_OR_RETURN(result.row_bytes,
-                          write_rows(*syntax, records, reader.get_url(), units.begin, *row_buffer));
+    if (!files.get_omitted_sources().empty()) {
+      RS_ASSIGN_OR_RETURN(result.size_bytes,
+                          omit_sources(files, range_index, units.begin,
+                                       bytes.first(records.data() - bytes.data()), records));
+    }
+    if (syntax != nullptr && result.size_bytes > 0) {
+      RS_ASSIGN_OR_RETURN(result.size_bytes,
+                          write_rows(*syntax, records.first(result.size_bytes), reader.get_url(),
+                                     units.begin, *row_buffer));
     }
     return result;
   };

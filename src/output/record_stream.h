@@ -13,8 +13,9 @@
 
 namespace rangesort::output {
 
-// Other threads read and check the chunks that follow the current one. `files` must outlive the
-// stream, and have the ranges of `positions` open. Not thread-safe.
+// Other threads read and check the chunks that follow the current one, and remove the records of
+// the sources that `files` omits. `files` must outlive the stream, and have the ranges of
+// `positions` open. Not thread-safe.
 //
 // An output without block checksums has only one checksum for each file. The stream checks it
 // before the last chunk of a file that it reads in full. With `checks_last_file`, it also reads
@@ -38,7 +39,7 @@ class RecordStream {
  private:
   struct ReadResult {
     uint64_t record_checksum = 0;
-    size_t row_bytes = 0;
+    size_t size_bytes = 0;  // Of the chunk's rows, or of the records that it keeps.
   };
   struct PendingChunk {
     size_t range_index;

@@ -15,6 +15,7 @@ constexpr RequestField kRequestFields[] = {
     {"key", kRuns},
     {"record_size", kRuns},
     {"text_format", kRuns},
+    {"stores_sources", kRuns},
     {"input_options.record_terminator", kRuns},
     {"input_options.header_bytes", kRuns},
     {"input_options.header_prefix", kRuns},
