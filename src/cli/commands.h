@@ -1,6 +1,7 @@
 // The commands. Each prints its own result; the caller reports a returned error.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -64,6 +65,7 @@ struct CommandOptions {
   client::JobOptions configured_job;  // Only its patterns, as --config has them.
   DatasetOptions dataset;
   ReadOptions read;
+  std::optional<std::chrono::milliseconds> watch_interval;
   std::string config_file;
   std::string connection_config_file;  // A job's file, of which only the connection keys apply.
   std::string cluster_directory;

@@ -1,6 +1,6 @@
 #include "cli/sync_commands.h"
 
-#include <CLI/Option.hpp>
+#include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
 
 #include <cerrno>
@@ -11,6 +11,7 @@
 #include "base/text_file.h"
 #include "cli/common_options.h"
 #include "cli/dataset_commands.h"
+#include "sync/dataset_watch.h"
 #include "sync/nightly_layout.h"
 #include "sync/path_template.h"
 #include "sync/sync_report.h"
@@ -140,6 +141,40 @@ Result<std::string> copy_if_pipe(const std::string& path) {
   return fmt::format("/proc/self/fd/{}", ::fileno(file));
 }
 
+Result<std::chrono::milliseconds> parse_watch_interval(const std::string& text) {
+  RS_ASSIGN_OR_RETURN(const std::chrono::milliseconds interval, parse_duration(text));
+  if (interval.count() > 0) return interval;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is below the minimum of 1ms", text);
+}
+
+void print_result(const sync::SyncResult& result, const CommandOptions& options) {
+  if (options.client.json) return console::print_json(sync::convert_result_to_json(result));
+  sync::print_actions(result, options.dry_run);
+}
+
+// Standard output gets a round only if its version or its outcome differs from the previous one's.
+Status watch_dataset(sync::SyncOptions sync, std::chrono::milliseconds interval,
+                     const CommandOptions& options, client::SignalStopSource& stop) {
+  RS_ASSIGN_OR_RETURN(sync.job.input_list_file, copy_if_pipe(sync.job.input_list_file));
+  std::string previous_state;
+  const auto report_round = [&](const Result<sync::SyncResult>& round) {
+    const std::string state =
+        round.ok() ? fmt::format("version={} exit_status={}", round->snapshot.version(),
+                                 static_cast<int>(sync::get_exit_status(*round)))
+                   : get_message(round.status());
+    const bool is_new = std::exchange(previous_state, state) != state;
+    if (round.ok()) {
+      sync::print_problems(*round);
+      if (is_new) print_result(*round, options);
+    } else {
+      console::report_error(round.status(), options.client.json && is_new);
+    }
+    return console::flush_output();
+  };
+  return sync::watch_dataset(std::move(sync), make_cluster_options(options), interval, stop,
+                             report_round);
+}
+
 Status name_variable(std::string_view name, const Status& status) {
   if (status.ok()) return {};
   return make_error(StatusCode::kInvalidArgument, "{}: {}", name, get_message(status));
@@ -169,6 +204,10 @@ void declare_sync(OptionSet& set, CommandOptions& options) {
                options.job.prepare);
   set.add_strings({"--rebuild", "NAME", "Sort this partition's deleted outputs again"},
                   sync.rebuilt_partitions);
+  set.add_value({"--watch", "DURATION", "Repeat at this interval, until SIGINT or SIGTERM"},
+                options.watch_interval, parse_watch_interval)
+      ->excludes("--dry-run")
+      ->excludes("--rebuild");
   declare_local_cluster(set, options);
 }
 
@@ -184,14 +223,14 @@ Result<ExitStatus> run_sync(const CommandOptions& options) {
                       client::resolve_url_option("--output", output.get_directory()));
   sync.name_template = output.get_relative_text();
   while (sync.name_template.ends_with('/')) sync.name_template.pop_back();
+  if (options.watch_interval) {
+    RS_RETURN_IF_ERROR(watch_dataset(std::move(sync), *options.watch_interval, options, stop));
+    return ExitStatus::kSuccess;
+  }
   RS_ASSIGN_OR_RETURN(const sync::SyncResult result,
                       sync::sync_dataset(sync, make_cluster_options(options), stop));
   sync::print_problems(result);
-  if (options.client.json) {
-    console::print_json(sync::convert_result_to_json(result));
-  } else {
-    sync::print_actions(result, sync.is_dry_run);
-  }
+  print_result(result, options);
   return sync::get_exit_status(result);
 }
 

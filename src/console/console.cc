@@ -9,8 +9,12 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <optional>
+#include <set>
+#include <utility>
 
 #include "base/control_characters.h"
+#include "base/mutex.h"
 #include "base/refusal_reason.h"
 #include "monitoring/status_json.h"
 
@@ -27,6 +31,29 @@ size_t count_code_points(std::string_view text) {
 void write_line(std::FILE* stream, std::string line) {
   line += '\n';
   std::fwrite(line.data(), 1, line.size(), stream);
+}
+
+class DiagnosticRounds {
+ public:
+  void start_round() {
+    const MutexLock lock(&mutex_);
+    previous_lines_ = std::exchange(lines_, {});
+  }
+
+  bool add_line(const std::string& line) {
+    const MutexLock lock(&mutex_);
+    return !previous_lines_ || (lines_.insert(line).second && !previous_lines_->contains(line));
+  }
+
+ private:
+  Mutex mutex_;
+  std::set<std::string> lines_ ABSL_GUARDED_BY(mutex_);
+  std::optional<std::set<std::string>> previous_lines_ ABSL_GUARDED_BY(mutex_);
+};
+
+DiagnosticRounds& get_diagnostic_rounds() {
+  static auto* const rounds = new DiagnosticRounds;
+  return *rounds;
 }
 
 }  // namespace
@@ -56,7 +83,13 @@ void print_output_line(std::string_view line) {
 }
 
 void print_diagnostic_line(std::string_view line) {
-  write_line(stderr, escape_control_characters(line));
+  if (record_diagnostic_line(line)) write_line(stderr, escape_control_characters(line));
+}
+
+void start_diagnostic_round() { get_diagnostic_rounds().start_round(); }
+
+bool record_diagnostic_line(std::string_view line) {
+  return get_diagnostic_rounds().add_line(std::string(line));
 }
 
 void print_json(const nlohmann::ordered_json& value) {

@@ -29,6 +29,11 @@ void print_output_line(std::string_view line);
 void print_diagnostic_line(std::string_view line);
 inline void print_notice(const std::string& notice) { print_diagnostic_line("notice: " + notice); }
 
+// Divides a repeated operation's diagnostics into rounds. Each line is then printed only if neither
+// its round nor the previous one has had it, which record_diagnostic_line returns.
+void start_diagnostic_round();
+bool record_diagnostic_line(std::string_view line);
+
 // Writes `value` to standard output as one line, with all non-ASCII characters escaped.
 void print_json(const nlohmann::ordered_json& value);
 

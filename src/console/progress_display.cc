@@ -51,6 +51,7 @@ std::string format_progress(const Progress& progress, int bar_width) {
 }
 
 void print_above_progress(std::string_view message) {
+  if (!record_diagnostic_line(message)) return;
   const std::string line = escape_control_characters(message) + "\n";
   std::fputs((supports_redrawing() ? kEraseLine + line : line).c_str(), stderr);
 }

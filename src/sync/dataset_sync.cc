@@ -86,7 +86,7 @@ class DatasetSync {
   }
 
   Status open_dataset() {
-    Result<Log> log = Log::open(options_.root_url);
+    Result<Log> log = Log::open(options_.root_url, options_.dataset_id);
     const bool is_new = absl::IsNotFound(log.status());
     if (is_new) {
       if (!options_.night) RS_RETURN_IF_ERROR(check_root_is_empty(options_.root_url));
@@ -253,6 +253,9 @@ class DatasetSync {
       if (is_second_pass && !needs_second_pass(result)) continue;
       result.status = stop_.get_stop_reason();
       result.has_unknown_job = !result.status.ok();
+      if (options_.delayed_errors.contains(target.name)) {
+        result.status.Update(options_.delayed_errors.at(target.name));
+      }
       result.status.Update(check_target_mounts(target, get_snapshot()));
       if (result.status.ok() && options_.is_dry_run) {
         FileCache cache;
@@ -277,13 +280,22 @@ class DatasetSync {
     return true;
   }
 
+  bool needs_output_check(const PartitionTarget& target) const {
+    const proto::Partition* const partition = dataset::find_partition(get_snapshot(), target.name);
+    if (target.is_preparation || partition == nullptr) return false;
+    return !options_.checks_only_damaged_outputs ||
+           std::ranges::count(partition->pending_files(), proto::PendingFile::DAMAGED,
+                              &proto::PendingFile::reason) > 0;
+  }
+
   Status check_live_outputs() {
     if (!log_ || std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
       return {};
-    OutputCheckOptions options{.verified_bytes = options_.is_dry_run ? 0 : options_.verified_bytes,
+    const bool reads_records = !options_.is_dry_run && !options_.checks_only_damaged_outputs;
+    OutputCheckOptions options{.verified_bytes = reads_records ? options_.verified_bytes : 0,
                                .records_damage = !options_.is_dry_run};
     for (size_t index = 0; index < targets_.size(); ++index) {
-      if (!targets_[index].is_preparation) options.partition_names.insert(targets_[index].name);
+      if (needs_output_check(targets_[index])) options.partition_names.insert(targets_[index].name);
       for (const proto::JobStatus& job : result_.partitions[index].jobs) {
         options.verified_job_ids.insert(job.job_id());
       }

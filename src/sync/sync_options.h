@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/sizes.h"
+#include "base/status.h"
 #include "client/job_options.h"
 #include "proto/dataset.pb.h"
 
@@ -38,6 +40,11 @@ struct SyncOptions {
   std::optional<int64_t> retention_ms;
   uint64_t verified_bytes = 256 * kMiB;  // Of earlier outputs; see check_outputs.
   bool is_dry_run = false;
+
+  // What the earlier rounds of --watch have found.
+  std::string dataset_id;  // A root without this dataset is unavailable, and gets no new one.
+  std::map<std::string, Status> delayed_errors;  // These partitions keep their errors, unlisted.
+  bool checks_only_damaged_outputs = false;      // Of the partitions with a `damaged` entry.
 };
 
 }  // namespace rangesort::sync
