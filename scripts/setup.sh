@@ -16,7 +16,7 @@ test_packages=(
   bindfs e2fsprogs fuse3 openssh-sftp-server sshfs xfsprogs
   'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
-  python3-pytest python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
+  python3-pytest python3-yaml python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
   python3-xxhash python3-zstandard pigz tabix unionfs-fuse zstd
 )
 

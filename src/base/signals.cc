@@ -1,7 +1,10 @@
 #include "base/signals.h"
 
+#include <absl/time/clock.h>
 #include <pthread.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <csignal>
 
 #include "base/status.h"
@@ -34,6 +37,15 @@ StopSignalHandler::~StopSignalHandler() {
   // NOLINTNEXTLINE(bugprone-bad-signal-to-kill-thread): the thread blocks the signal.
   ::pthread_kill(thread_.native_handle(), SIGTERM);
   thread_.join();
+}
+
+void wait_for_stop_signal(std::chrono::milliseconds timeout) {
+  const sigset_t signals = block_signals({SIGINT, SIGTERM});
+  const absl::Time deadline = absl::Now() + absl::FromChrono(timeout);
+  timespec remaining{};
+  do {  // SIGCONT interrupts the wait.
+    remaining = absl::ToTimespec(std::max(deadline - absl::Now(), absl::ZeroDuration()));
+  } while (::sigtimedwait(&signals, nullptr, &remaining) < 0 && errno == EINTR);
 }
 
 void block_signal(int signal_number) { block_signals({signal_number}); }

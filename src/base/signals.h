@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <thread>
 
@@ -17,6 +18,10 @@ class StopSignalHandler {
  private:
   std::thread thread_;
 };
+
+// For the callback of a StopSignalHandler. Returns at the next SIGINT or SIGTERM, at the handler's
+// destruction, or after `timeout`.
+void wait_for_stop_signal(std::chrono::milliseconds timeout);
 
 // Blocks a signal in the calling thread and in the threads that it starts afterwards.
 void block_signal(int signal_number);

@@ -3,11 +3,13 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
+#include "client/worker_drain.h"
 #include "console/dry_run.h"
 #include "console/job_monitor.h"
 #include "console/job_report.h"
 #include "monitoring/status_json.h"
 #include "proto/persistent_state.h"
+#include "proto/worker_state.h"
 
 namespace rangesort::cli {
 namespace {
@@ -75,7 +77,7 @@ Row format_row(const proto::JobStatus& job) {
 }
 
 Row format_row(const proto::WorkerStatus& worker) {
-  return {worker.worker_id(),
+  return {worker.name().empty() ? worker.worker_id() : worker.worker_id() + ' ' + worker.name(),
           worker.state(),
           worker.address(),
           std::to_string(worker.process_id()),
@@ -106,11 +108,8 @@ console::ExitStatus print_list(const Messages& messages, bool json, const char* 
   return console::ExitStatus::kSuccess;
 }
 
-// Sends a request whose reply holds workers, and prints them.
-Result<console::ExitStatus> request_workers(const client::ClientOptions& options,
-                                            const proto::ClientRequest& request) {
-  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
-  return print_list(reply.workers(), options.json, "workers",
+console::ExitStatus print_workers(const std::vector<proto::WorkerStatus>& workers, bool json) {
+  return print_list(workers, json, "workers",
                     {"WORKER_ID", "STATE", "ADDRESS", "PID", "MEMORY", "TASKS", "RUNS", "SCRATCH",
                      "FREE", "VERSION", "PROBLEM"});
 }
@@ -178,14 +177,25 @@ Result<console::ExitStatus> run_events(const CommandOptions& options) {
 Result<console::ExitStatus> run_workers(const CommandOptions& options) {
   proto::ClientRequest request;
   request.set_list_workers(true);
-  return request_workers(options.client, request);
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options.client, request));
+  return print_workers({reply.workers().begin(), reply.workers().end()}, options.client.json);
 }
 
 Result<console::ExitStatus> run_drain(const CommandOptions& options) {
-  proto::ClientRequest request;
-  request.set_drain_worker_id(options.worker_id);
-  request.set_discards_runs(options.discards_runs);
-  return request_workers(options.client, request);
+  client::SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
+                      client::CoordinatorClient::create(options.client, stop));
+  RS_ASSIGN_OR_RETURN(proto::WorkerStatus worker,
+                      client::start_drain(client, options.worker_id, options.discards_runs));
+  if (options.waits_for_drain) {
+    console::print_notice("waiting for the drain of worker_id=" + worker.worker_id());
+    client.retry_without_limit();
+    RS_ASSIGN_OR_RETURN(worker, client::wait_for_drain(client, worker.worker_id(), stop));
+  }
+  print_workers({worker}, options.client.json);
+  return options.waits_for_drain && worker.state() != proto::kWorkerDrained
+             ? console::ExitStatus::kFailure
+             : console::ExitStatus::kSuccess;
 }
 
 Result<console::ExitStatus> run_cancel(const CommandOptions& options) {

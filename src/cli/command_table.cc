@@ -1,6 +1,9 @@
 #include "cli/commands.h"
 
+#include <absl/strings/ascii.h>
+
 #include <CLI/Option.hpp>
+#include <algorithm>
 
 #include "base/text_file.h"
 #include "cli/common_options.h"
@@ -89,6 +92,20 @@ void declare_coordinator(OptionSet& set, CommandOptions& options) {
   set.add_flag("--temporary-state", "", options.coordinator.has_temporary_state)->group("");
 }
 
+// Log lines and tables show a name without quotes.
+Result<std::string> validate_worker_name(const std::string& name) {
+  constexpr size_t kMaxNameSize = 253;  // As a host name.
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("._-:/").find(character) != std::string_view::npos;
+  };
+  if (!name.empty() && name.size() <= kMaxNameSize && std::ranges::all_of(name, is_allowed)) {
+    return name;
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "expected 1 to {} letters, digits or characters of \"._-:/\"", kMaxNameSize);
+}
+
 void declare_worker(OptionSet& set, CommandOptions& options) {
   declare_coordinator_addresses(set, options)->required();
   declare_worker_resources(set, options, "")->required();
@@ -98,6 +115,13 @@ void declare_worker(OptionSet& set, CommandOptions& options) {
                 options.worker.listen_address, validate_address);
   set.add_value({"--advertise", "HOST:PORT", "Address that other workers use (default: --listen)"},
                 options.worker.advertise_address, validate_address);
+  set.add_value({"--name", "NAME", "Shown beside the worker's id, and accepted by `drain`"},
+                options.worker.name, validate_worker_name);
+  set.add_value({"--http", "HOST:PORT", "Serve the health check /healthz"},
+                options.worker.http_address, validate_address);
+  set.add_value({"--drain-on-sigterm", "DURATION",
+                 "On SIGTERM, drain and exit within this time;\na second signal exits at once"},
+                options.worker.sigterm_drain_timeout, parse_duration);
   // Passed by `cluster` and `sort`; the empty group hides them from --help.
   set.add_string({"--cluster-name", "NAME", ""}, options.worker.cluster_name)->group("");
   set.add_flag("--supervised", "", options.worker.is_supervised)->group("");
@@ -153,7 +177,13 @@ void declare_wait(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_drain(OptionSet& set, CommandOptions& options) {
-  set.add_string({"WORKER_ID", "", "As printed by `workers`"}, options.worker_id)->required();
+  set.add_string({"WORKER", "", "An id or a name, as printed by `workers`"}, options.worker_id)
+      ->required();
+  set.add_flag("--wait", "Wait until the worker has exited; fail unless it was drained",
+               options.waits_for_drain);
+  set.add_value(
+      {"--timeout", "DURATION", "Exit with status 3 after this long; the drain continues"},
+      options.client.timeout, parse_duration);
   set.add_flag("--discard-runs", "Do not wait for runs that no other worker can recompute now",
                options.discards_runs);
   declare_client(set, options);
@@ -214,7 +244,7 @@ std::span<const Command> get_commands() {
       {"wait", "Wait for a job to end", client + " JOB_ID --timeout 4h", declare_wait, run_wait},
       {"events", "List the events of a job", client + " JOB_ID", declare_job_client, run_events},
       {"workers", "List the workers and their health", client, declare_client, run_workers},
-      {"drain", "Make a worker exit once its runs are no longer needed", client + " WORKER_ID",
+      {"drain", "Make a worker exit once its runs are no longer needed", client + " WORKER",
        declare_drain, run_drain},
       {"cancel", "Cancel a job and delete its temporary files", client + " JOB_ID",
        declare_job_client, run_cancel},

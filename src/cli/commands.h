@@ -73,6 +73,7 @@ struct CommandOptions {
   std::string job_id;
   std::string worker_id;
   bool discards_runs = false;
+  bool waits_for_drain = false;
   uint32_t worker_count = 0;
   bool detach = false;
   bool dry_run = false;

@@ -98,6 +98,7 @@ void to_json(Json& json, const JobStatus& status) {
 
 void to_json(Json& json, const WorkerStatus& status) {
   json = {{"worker_id", status.worker_id()},
+          {"name", convert_empty_to_null(status.name())},
           {"address", status.address()},
           {"process_id", status.process_id()},
           {"state", status.state()},

@@ -51,6 +51,10 @@ void Dispatcher::handle_worker_message(SessionId session_id, const proto::Worker
   }
   if (message.has_heartbeat()) {
     worker->heartbeat = message.heartbeat();
+    // It is not logged, since each heartbeat repeats it.
+    if (worker->heartbeat.requests_drain() && !worker->draining) {
+      start_draining(*worker, /*discards_runs=*/false);
+    }
     return cluster_.attempts.store_progress(*worker, message.heartbeat());
   }
   if (message.has_deletions_done() && worker->deletions.open_request_count > 0) {
@@ -94,7 +98,7 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
   cluster_.health.handle_connected(worker);
   ++cluster_.capacity_version;
   report_worker_event("worker_joined",
-                      fmt::format("worker_id={} address={}", worker.get_id(), hello.address()),
+                      fmt::format("{} address={}", worker.format_identity(), hello.address()),
                       is_routine);
   registry_.send_released_run_sets(worker);
   if (execution_) execution_->handle_worker_joined(worker, !hello.unacknowledged_results().empty());
@@ -199,7 +203,7 @@ void Dispatcher::handle_health_changed(const WorkerHealth::Change& change) {
   ++cluster_.capacity_version;
   if (state != change.previous.state) {
     const std::string problem = cluster_.health.describe_problem(change.index);
-    report_worker_event(get_event_type(state), fmt::format("worker_id={}{}{}", worker.get_id(),
+    report_worker_event(get_event_type(state), fmt::format("{}{}{}", worker.format_identity(),
                                                            problem.empty() ? "" : " ", problem));
   }
   if (execution_) execution_->handle_worker_changed(worker);
@@ -242,7 +246,7 @@ void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
   if (execution_) execution_->handle_worker_disconnected(worker);
   if (is_reconnecting) return;
   const std::string message =
-      fmt::format("worker_id={} address={}: {}", worker.get_id(), worker.hello.address(), reason);
+      fmt::format("{} address={}: {}", worker.format_identity(), worker.hello.address(), reason);
   if (worker.is_drained()) return report_worker_event("worker_drained", message);
   report_lost_worker(message);
 }

@@ -1,1 +1,1 @@
-add_source_directory(worker fetch partition tools)
+add_source_directory(worker fetch monitoring partition tools)

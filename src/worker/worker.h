@@ -25,6 +25,10 @@ struct WorkerOptions {
   // HOST:PORT of the fetch server. Empty: any port of the address that reaches the coordinator.
   std::string listen_address;
   std::string advertise_address;  // Empty: derived from listen_address.
+  std::string name;               // Shown beside its id.
+  std::string http_address;       // HOST:PORT of its health check, or empty.
+  // If set, SIGTERM starts a drain, and the worker exits within this time.
+  std::optional<std::chrono::milliseconds> sigterm_drain_timeout;
   // Runs of a set that no coordinator has named for this long are deleted. A coordinator's
   // --retain-failed may extend it.
   std::chrono::seconds run_retention = std::chrono::hours(72);
@@ -35,7 +39,7 @@ struct WorkerOptions {
 
 enum class WorkerExit { kSignalled, kDrained };
 
-// Blocks until the worker is drained or the process receives SIGTERM or SIGINT.
+// Blocks until the worker is drained or stopped by SIGTERM or SIGINT.
 // Waits indefinitely for a coordinator. Returns kInvalidArgument for invalid options, and
 // another error for an unusable scratch directory, a wrong secret or another protocol version.
 // Call it before the process starts any thread, so that every thread blocks the two signals.

@@ -21,6 +21,7 @@
 #include "sort/byte_hash.h"
 #include "sort/cut_message.h"
 #include "storage/retry_status.h"
+#include "worker/health_check.h"
 #include "worker/process_info.h"
 #include "worker/run_inventory.h"
 
@@ -97,6 +98,10 @@ Result<std::unique_ptr<WorkerService>> WorkerService::create(const WorkerOptions
   RS_RETURN_IF_ERROR(service->parse_addresses());
   RS_RETURN_IF_ERROR(service->open_scratch(stop_token));
   RS_RETURN_IF_ERROR(service->create_components());
+  if (!options.http_address.empty()) {
+    RS_ASSIGN_OR_RETURN(service->health_server_,
+                        start_health_server(options.http_address, service->probe_timer_));
+  }
   return service;
 }
 
@@ -216,7 +221,10 @@ Status WorkerService::start_fetch_server(const net::Address& address) {
   return absl::OkStatus();
 }
 
-Status WorkerService::serve_coordinator(const std::stop_token& stop_token) {
+Status WorkerService::serve_coordinator(const std::stop_token& drain_token,
+                                        const std::stop_token& stop_token) {
+  const std::stop_callback request_drain(drain_token,
+                                         [&] { requests_drain_ = !stop_token.stop_requested(); });
   return run_coordinator_link(coordinator_addresses_, secret_, outbox_, *this, stop_token);
 }
 
@@ -249,6 +257,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
 
   proto::Hello hello;
   hello.set_worker_id(scratch_->get_worker_id());
+  hello.set_name(options_.name);
   hello.set_incarnation(incarnation_);
   hello.set_state_record(scratch_->get_state_record());
   hello.set_address(net::format_address(address));
@@ -282,6 +291,7 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   heartbeat.set_served_bytes(serving.served_bytes);
   heartbeat.set_serving_busy_ms(serving.busy_time / std::chrono::milliseconds(1));
   heartbeat.set_is_scratch_probe_late(probe_timer_.is_late());
+  heartbeat.set_requests_drain(requests_drain_);
   executor_->add_progress(heartbeat);
   return message;
 }

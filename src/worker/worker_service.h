@@ -9,6 +9,7 @@
 
 #include "base/memory_layout.h"
 #include "fetch/fetch_server.h"
+#include "monitoring/http_server.h"
 #include "worker/coordinator_link.h"
 #include "worker/maintenance_thread.h"
 #include "worker/probe_timer.h"
@@ -26,8 +27,8 @@ class WorkerService final : private SessionHandler {
   static Result<std::unique_ptr<WorkerService>> create(const WorkerOptions& options,
                                                        const std::stop_token& stop_token);
 
-  // See run_coordinator_link.
-  Status serve_coordinator(const std::stop_token& stop_token);
+  // See run_coordinator_link. A request of `drain_token` alone asks the coordinator for a drain.
+  Status serve_coordinator(const std::stop_token& drain_token, const std::stop_token& stop_token);
 
  private:
   struct InventoryRequest {
@@ -63,6 +64,7 @@ class WorkerService final : private SessionHandler {
   const MemoryLayout memory_layout_;
   const std::string incarnation_;
   std::atomic<uint64_t> excess_cut_bytes_ = 0;  // Taken from the read cache.
+  std::atomic<bool> requests_drain_ = false;
   std::vector<net::Address> coordinator_addresses_;
   std::optional<net::Address> listen_address_;
   std::optional<net::Address> advertise_address_;
@@ -86,6 +88,7 @@ class WorkerService final : private SessionHandler {
 
   // Each uses only those before it.
   Outbox outbox_;
+  std::unique_ptr<monitoring::HttpServer> health_server_;
   std::unique_ptr<ScratchSpace> scratch_;
   std::unique_ptr<RunStore> runs_;
   std::unique_ptr<TaskArena> arena_;

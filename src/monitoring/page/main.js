@@ -82,7 +82,7 @@ function renderPage() {
   const nowMs = Date.parse(status.time);
 
   const filter = getElement('worker-filter').value.trim();
-  const workers = status.workers.filter((worker) => `${worker.worker_id} ${worker.address}`.includes(filter));
+  const workers = status.workers.filter((worker) => `${worker.worker_id} ${worker.name ?? ''} ${worker.address}`.includes(filter));
   const workerIds = new Set(workers.map((worker) => worker.worker_id));
   const attempts = (details?.timeline ?? [])
     .filter((attempt) => attempt.worker_id.includes(filter) || workerIds.has(attempt.worker_id));

@@ -41,7 +41,7 @@ function getHealth(worker) {
 }
 
 const WORKER_COLUMNS = [
-  makeColumn('Worker', (worker) => worker.worker_id),
+  makeColumn('Worker', (worker) => `${worker.worker_id} ${worker.name ?? ''}`.trim()),
   makeColumn('State', (worker) => createBadge(getHealth(worker))),
   makeColumn('Address', (worker) => worker.address),
   makeFigureColumn('Version', (worker) => worker.version),

@@ -59,6 +59,9 @@ struct Worker {
   // Returns 0 until a map has succeeded.
   double get_map_bytes_per_ms() const { return recent_map_bytes / std::max(recent_map_ms, 1.0); }
   // Whether it has confirmed the deletion of its runs.
+  std::string format_identity() const {
+    return "worker_id=" + get_id() + (hello.name().empty() ? "" : " name=" + hello.name());
+  }
   bool is_drained() const { return drain_result && drain_result->error().empty(); }
 };
 

@@ -223,6 +223,7 @@ std::string describe_blocked_job(const ExecutionContext& job,
 proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& worker) {
   proto::WorkerStatus status;
   status.set_worker_id(worker.get_id());
+  status.set_name(worker.hello.name());
   status.set_address(worker.hello.address());
   status.set_host(worker.hello.host());
   status.set_process_id(worker.hello.process_id());
