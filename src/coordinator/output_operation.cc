@@ -13,6 +13,7 @@
 #include "coordinator/dataset_calls.h"
 #include "dataset/job_input.h"
 #include "input/duplicate_files.h"
+#include "input/file_digest.h"
 #include "input/input_listing.h"
 #include "input/size_estimate.h"
 #include "input/uncovered_directories.h"
@@ -24,6 +25,7 @@
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "scheduler/jobs/input_reconciliation.h"
 #include "storage/object_storage.h"
 #include "storage/url.h"
@@ -70,14 +72,23 @@ Result<std::vector<std::string>> find_duplicate_urls(const proto::JobRecord& job
   std::vector<proto::SourceFile> sources;
   sources.reserve(inputs.get_count());
   std::vector<proto::SourceFile> ranges;  // Of earlier outputs.
+  std::vector<proto::InputFile> unread_ranges;
   std::vector<std::string> urls;
   for (const proto::InputFile& file : inputs.get_files()) {
+    if (file.has_sorted_range()) unread_ranges.push_back(file);
     if (!file.has_digest()) return urls;  // The job cannot be sealed yet.
     proto::SourceFile source = proto::make_source_file(file);
     if (!needs_versions) delete source.release_version();
     (file.sorted_output_url().empty() ? sources : ranges).push_back(std::move(source));
   }
   RS_RETURN_IF_ERROR(inject_fault("coordinator.duplicate_check"));
+  if (!sources.empty()) {
+    RS_ASSIGN_OR_RETURN(
+        auto samples, input::sample_files(unread_ranges, proto::make_record_format(job.request())));
+    for (Result<proto::SourceFile>& sample : samples) {
+      if (sample.ok()) ranges.push_back(*std::move(sample));  // Otherwise a reduce fails.
+    }
+  }
   RS_ASSIGN_OR_RETURN(const std::vector<uint32_t> indexes,
                       input::find_duplicate_files(sources, job.provenance(),
                                                   job.request().input_options(), ranges));

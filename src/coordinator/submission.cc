@@ -113,8 +113,12 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
       const proto::InputFile& file = files[index];
       read_error.Update(contents[index].status());
       if (!contents[index].ok()) ++unreadable_count;
-      if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
-          provenance::is_same_content(contents[index]->digest(), file.digest())) {
+      if (!contents[index].ok() || contents[index]->size_bytes() != file.size_bytes()) continue;
+      const proto::ContentDigest& digest = contents[index]->digest();
+      // A range that no map has read has only the checksum of its manifest.
+      if (file.sorted_output_url().empty() || file.digest().ordered_checksum() != 0
+              ? provenance::is_same_content(digest, file.digest())
+              : digest.checksum() == file.digest().checksum()) {
         versions[file_indexes[index]] = file.version();
       }
     }

@@ -15,6 +15,7 @@
 #include "input/input_errors.h"
 #include "input/input_selection.h"
 #include "input/renamed_files.h"
+#include "input/sorted_ranges.h"
 #include "input/text_inspection.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
@@ -232,6 +233,7 @@ Result<InputListing> check_selection(const proto::JobRequest& request, InputSele
                        .sorted_urls = std::move(selection.sorted_urls),
                        .format = proto::make_record_format(request),
                        .is_complete = selection.omissions.get_count() == 0};
+  describe_sorted_ranges(listing.format, selection);
   check_files(request, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
   settle_bad_files(request, selection, listing);

@@ -1,6 +1,7 @@
 #include "output/frame_reader.h"
 
 #include <algorithm>
+#include <memory>
 
 #include "base/aligned_buffer.h"
 #include "base/sizes.h"
@@ -13,22 +14,20 @@ namespace rangesort::output {
 Status FrameReader::read_blocks(uint64_t offset_bytes, std::span<std::byte> records,
                                 std::span<std::byte> workspace) {
   const uint64_t end_bytes = offset_bytes + records.size();
-  RS_ASSIGN_OR_RETURN(const FrameOffsets frame_offsets,
-                      get_frame_offsets(/*is_last_read=*/end_bytes == file_.size_bytes()));
-  const std::vector<uint64_t>& offsets = *frame_offsets;
-  const size_t end_index = divide_rounding_up(end_bytes, block_bytes_);
-  size_t index = offset_bytes / block_bytes_;
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> offsets,
+      locate_frames(offset_bytes / block_bytes_, divide_rounding_up(end_bytes, block_bytes_)));
   std::unique_ptr<std::byte[]> heap_workspace;
   if (workspace.empty()) {
-    const size_t size_bytes = offsets[end_index] - offsets[index];
+    const size_t size_bytes = offsets.back() - offsets.front();
     heap_workspace = std::make_unique_for_overwrite<std::byte[]>(size_bytes);
     workspace = {heap_workspace.get(), size_bytes};
   }
   compression::FrameDecoder decoder;
   std::span<std::byte> frames;
-  for (; index < end_index; ++index) {
+  for (size_t index = 0; index + 1 < offsets.size(); ++index) {
     if (frames.empty()) {
-      const uint64_t max_offset = std::min(offsets[index] + workspace.size(), offsets[end_index]);
+      const uint64_t max_offset = offsets[index] + workspace.size();
       frames = workspace.first(*std::prev(std::ranges::upper_bound(offsets, max_offset)) -
                                offsets[index]);
       RS_RETURN_IF_ERROR(storage::read_stored_range(file_, offsets[index], frames));
@@ -45,17 +44,26 @@ Status FrameReader::read_blocks(uint64_t offset_bytes, std::span<std::byte> reco
   return {};
 }
 
-Result<FrameReader::FrameOffsets> FrameReader::get_frame_offsets(bool is_last_read) {
+Result<std::vector<uint64_t>> FrameReader::locate_frames(size_t begin_index, size_t end_index) {
+  const auto copy_offsets = [](std::span<const uint64_t> offsets, size_t begin, size_t end) {
+    return std::vector(&offsets[begin], &offsets[std::min(end, offsets.size() - 1)] + 1);
+  };
   const MutexLock lock(&mutex_);
-  if (frame_offsets_ == nullptr) {
-    RS_ASSIGN_OR_RETURN(frame_offsets_, read_seek_table());
+  if (begin_index < first_cached_index_ ||
+      end_index >= first_cached_index_ + cached_offsets_.size()) {
+    RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> table, read_seek_table());
+    first_cached_index_ = begin_index - std::min(begin_index, max_cached_count_);
+    cached_offsets_ = copy_offsets(table, first_cached_index_, end_index + max_cached_count_);
   }
+  std::vector<uint64_t> offsets = copy_offsets(cached_offsets_, begin_index - first_cached_index_,
+                                               end_index - first_cached_index_);
   // A read of a whole output would otherwise keep 30 MB of offsets for each terabyte.
-  return is_last_read ? std::exchange(frame_offsets_, nullptr) : frame_offsets_;
+  if (end_index * block_bytes_ >= file_.size_bytes()) cached_offsets_ = std::vector<uint64_t>();
+  return offsets;
 }
 
 // The manifest determines the table's size, and the content size of each frame.
-Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
+Result<std::vector<uint64_t>> FrameReader::read_seek_table() const {
   const auto make_table_error = [&] {
     return make_path_error(StatusCode::kDataLoss, file_.url(),
                            "file={}: its zstd seek table is corrupt, or is not that of "
@@ -72,7 +80,7 @@ Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
   RS_RETURN_IF_ERROR(storage::read_stored_range(file_, table_offset, table));
   const Result<std::vector<compression::FrameSize>> frames = compression::parse_seek_table(table);
   if (!frames.ok() || frames->size() != frame_count) return make_table_error();
-  auto offsets = std::make_shared<std::vector<uint64_t>>(1);
+  std::vector<uint64_t> offsets = {0};
   uint64_t remaining_bytes = file_.size_bytes();
   for (const auto [stored_bytes, content_bytes] : *frames) {
     if (content_bytes != std::min(remaining_bytes, block_bytes_) || stored_bytes == 0 ||
@@ -80,9 +88,9 @@ Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
       return make_table_error();
     }
     remaining_bytes -= content_bytes;
-    offsets->push_back(offsets->back() + stored_bytes);
+    offsets.push_back(offsets.back() + stored_bytes);
   }
-  if (offsets->back() != table_offset) return make_table_error();
+  if (offsets.back() != table_offset) return make_table_error();
   return offsets;
 }
 

@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <utility>
 #include <vector>
@@ -17,9 +16,10 @@ namespace rangesort::output {
 // Checks each frame against its own checksum, which does not depend on its position. Thread-safe.
 class FrameReader {
  public:
-  // `file` has been passed to describe_range_content.
-  FrameReader(proto::InputFile file, uint64_t block_bytes)
-      : file_(std::move(file)), block_bytes_(block_bytes) {}
+  // `file` has been passed to describe_range_content. The reader keeps the offsets of a read's
+  // frames and of `max_cached_count` more on each side, and reads the seek table again for others.
+  FrameReader(proto::InputFile file, uint64_t block_bytes, uint64_t max_cached_count = UINT32_MAX)
+      : file_(std::move(file)), block_bytes_(block_bytes), max_cached_count_(max_cached_count) {}
 
   // Fills `records` with whole blocks from `offset_bytes` of the decompressed file. Returns
   // kDataLoss if a frame or the seek table is corrupt. `workspace` is empty, so that the heap is
@@ -28,16 +28,17 @@ class FrameReader {
                      std::span<std::byte> workspace = {});
 
  private:
-  // The start of each frame, and then that of the seek table.
-  using FrameOffsets = std::shared_ptr<const std::vector<uint64_t>>;
-
-  Result<FrameOffsets> get_frame_offsets(bool is_last_read);
-  Result<FrameOffsets> read_seek_table() const;
+  // Returns the start of each of these frames, and then the end of the last.
+  Result<std::vector<uint64_t>> locate_frames(size_t begin_index, size_t end_index);
+  // Likewise for all frames.
+  Result<std::vector<uint64_t>> read_seek_table() const;
 
   const proto::InputFile file_;
   const uint64_t block_bytes_;
+  const uint64_t max_cached_count_;
   Mutex mutex_;
-  FrameOffsets frame_offsets_ ABSL_GUARDED_BY(mutex_);
+  size_t first_cached_index_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<uint64_t> cached_offsets_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::output

@@ -47,6 +47,7 @@ struct ManifestRange {
   uint64_t block_digest = 0;   // See block_checksums.h.
   uint64_t content_bytes = 0;  // Only of text: decompressed, with any header.
   RangeSources sources;
+  std::string key_samples;  // A serialized proto::KeySamples.
 
   bool operator==(const ManifestRange&) const = default;
 };
@@ -135,7 +136,8 @@ struct Manifest {
   std::optional<DatasetMembership> dataset;  // Absent from standalone and adopted outputs.
   std::optional<text::TextSchema> text;      // Its options are canonical, and have `key`.
   RejectedRecords rejected;
-  uint32_t source_count = 0;  // 0 if there is no source column.
+  uint32_t source_count = 0;   // 0 if there is no source column.
+  uint64_t max_row_bytes = 0;  // Only of text; see sort/row.h.
 
   uint64_t count_units(const ManifestRange& range) const {
     return text ? range.content_bytes : range.record_count;

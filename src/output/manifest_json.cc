@@ -47,6 +47,7 @@ OutputJson encode_range(const ManifestRange& range, bool has_block_checksums) {
     value["sources"] = {
         {"path", path}, {"seed", format_checksum(seed)}, {"checksum", format_checksum(checksum)}};
   }
+  if (!range.key_samples.empty()) value["key_samples"] = absl::Base64Escape(range.key_samples);
   return value;
 }
 
@@ -66,7 +67,8 @@ ManifestRange decode_range(const JsonField& range) {
       .continues_previous = range["continues_previous"].get_boolean(),
       .block_digest = range.get_optional("block_digest").get_checksum(),
       .content_bytes = range.get_optional("content_bytes").get_unsigned(),
-      .sources = range.has_member("sources") ? decode_sources(range["sources"]) : RangeSources()};
+      .sources = range.has_member("sources") ? decode_sources(range["sources"]) : RangeSources(),
+      .key_samples = range.get_optional("key_samples").get_base64_bytes()};
 }
 
 OutputJson encode_checksum_file(const ChecksumFile& file) {
@@ -130,6 +132,7 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.source_count = root.get_optional("source_count").get_unsigned(UINT32_MAX);
   manifest.input_list_path = root["input_list"].get_string();
   manifest.input_warning = root.get_optional("input_warning").get_bytes();
+  manifest.max_row_bytes = root.get_optional("max_row_bytes").get_unsigned();
   manifest.block_record_count =
       root.get_optional(get_block_size_name(is_text)).get_unsigned(UINT32_MAX);
 }
@@ -229,6 +232,7 @@ std::string serialize_manifest(const Manifest& manifest) {
   if (manifest.dataset) writer.add_member("dataset", encode_membership(*manifest.dataset));
   if (manifest.text) {
     writer.add_member("format", encode_schema(*manifest.text));
+    writer.add_member("max_row_bytes", manifest.max_row_bytes);
   } else {
     writer.add_member("record_size", manifest.record_size);
   }

@@ -18,7 +18,20 @@ Result<OutputFormat> OutputFormat::parse(const Manifest& manifest) {
   return OutputFormat(std::move(layout));
 }
 
+Result<OutputFormat> OutputFormat::parse(const proto::RecordFormat& message) {
+  Manifest manifest{.record_size = message.record_size(), .key = message.key()};
+  if (message.has_text_format()) {
+    RS_ASSIGN_OR_RETURN(manifest.text, text::read_schema(message.text_format(), message.key()));
+  }
+  return parse(manifest);
+}
+
 bool OutputFormat::can_merge_with(const OutputFormat& other) const {
+  return is_sorted_as(other) &&
+         (is_text() || get_layout().get_fields().size() == other.get_layout().get_fields().size());
+}
+
+bool OutputFormat::is_sorted_as(const OutputFormat& other) const {
   if (is_text() != other.is_text()) return false;
   if (is_text()) {
     const auto& [format, layout] = get_syntax();
@@ -30,9 +43,10 @@ bool OutputFormat::can_merge_with(const OutputFormat& other) const {
   const auto get_order = [](const sort::KeyField& field) {
     return std::tuple(field.offset, field.length, field.type, field.descending);
   };
+  const auto& fields = other.get_layout().get_fields();
   return get_layout().get_record_size() == other.get_layout().get_record_size() &&
-         std::ranges::equal(get_layout().get_fields(), other.get_layout().get_fields(), {},
-                            get_order, get_order);
+         std::ranges::mismatch(fields, get_layout().get_fields(), {}, get_order, get_order).in1 ==
+             fields.end();
 }
 
 std::string_view OutputFormat::get_first_field(std::string_view key) const {

@@ -17,6 +17,7 @@ namespace rangesort::output {
 class OutputFormat {
  public:
   static Result<OutputFormat> parse(const Manifest& manifest);
+  static Result<OutputFormat> parse(const proto::RecordFormat& message);
 
   bool is_text() const { return std::holds_alternative<text::RecordSyntax>(format_); }
   // Requires: !is_text().
@@ -26,6 +27,8 @@ class OutputFormat {
 
   // Returns whether the records of both formats can be in one sorted stream.
   bool can_merge_with(const OutputFormat& other) const;
+  // Likewise, but a key of fixed width may have further fields here.
+  bool is_sorted_as(const OutputFormat& other) const;
 
   // Returns the start of a normalized key that its first field takes.
   std::string_view get_first_field(std::string_view key) const;

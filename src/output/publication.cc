@@ -95,6 +95,7 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                     .dataset = describe_membership(request)};
   if (request.has_text_format()) {
     RS_ASSIGN_OR_RETURN(manifest.text, text::read_schema(request.text_format(), request.key()));
+    manifest.max_row_bytes = job.plan().max_row_bytes();
   }
 
   const size_t range_count = job.accepted_files().size();
@@ -110,6 +111,7 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                                proto::get_range_file_bytes(request, file), file.checksum(),
                                file.first_key(), file.last_key()});
     if (manifest.text) manifest.ranges.back().content_bytes = file.size_bytes();
+    manifest.ranges.back().key_samples = file.key_samples().SerializeAsString();
     manifest.record_count += file.record_count();
     manifest.checksum += file.checksum();
     publication.data_files.push_back({file.url(), path, file.version()});

@@ -7,25 +7,17 @@
 #include "storage/extents.h"
 
 namespace rangesort::output {
-namespace {
-
-// 32 KiB, which cover 1 GiB of records.
-constexpr uint64_t kPageChecksumCount = 4096;
-// More than the probes of one key lookup.
-constexpr size_t kMaxCachedPageCount = 32;
-
-}  // namespace
 
 Result<uint64_t> ChecksumFileReader::read_checksum(uint64_t checksum_index) {
-  const uint64_t first_index = checksum_index - checksum_index % kPageChecksumCount;
+  const uint64_t first_index = checksum_index - checksum_index % page_checksum_count_;
   // Concurrent callers usually need the same page, so they wait for one read.
   const MutexLock lock(&mutex_);
   if (!pages_.contains(first_index)) {
     std::vector<uint64_t> page(
-        std::min(kPageChecksumCount, file_.size_bytes() / kBlockChecksumBytes - first_index));
+        std::min(page_checksum_count_, file_.size_bytes() / kBlockChecksumBytes - first_index));
     RS_RETURN_IF_ERROR(storage::read_file_range(file_, first_index * kBlockChecksumBytes,
                                                 std::as_writable_bytes(std::span(page))));
-    if (pages_.size() == kMaxCachedPageCount) pages_.clear();
+    if (pages_.size() == max_page_count_) pages_.clear();
     pages_[first_index] = std::move(page);
   }
   return pages_[first_index][checksum_index - first_index];
@@ -39,8 +31,8 @@ void ChecksumFileReader::release_pages(uint64_t end_index) {
 RangeReader::RangeReader(proto::InputFile file, const RangeBlocks& blocks)
     : file_(std::move(file)), blocks_(blocks) {
   if (proto::is_compressed(file_)) {
-    frames_ =
-        std::make_unique<FrameReader>(file_, uint64_t{blocks.block_unit_count} * blocks.unit_size);
+    frames_ = std::make_unique<FrameReader>(
+        file_, uint64_t{blocks.block_unit_count} * blocks.unit_size, blocks.max_cached_frame_count);
   }
 }
 
@@ -62,10 +54,11 @@ RecordInterval RangeReader::find_blocks(RecordInterval units, uint64_t max_bytes
   return blocks;
 }
 
-Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> records) const {
+Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> records,
+                                std::span<std::byte> workspace) const {
   const uint32_t unit_size = blocks_.unit_size;
   const uint64_t offset_bytes = blocks.begin * unit_size;
-  RS_RETURN_IF_ERROR(frames_ ? frames_->read_blocks(offset_bytes, records)
+  RS_RETURN_IF_ERROR(frames_ ? frames_->read_blocks(offset_bytes, records, workspace)
                              : storage::read_file_range(file_, offset_bytes, records));
   if (blocks_.checksums == nullptr) return absl::OkStatus();
   for (uint64_t begin = blocks.begin; begin < blocks.end; begin += blocks_.block_unit_count) {

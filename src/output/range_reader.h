@@ -28,7 +28,12 @@ struct RecordInterval {
 // Reads a checksum file in pages, and caches a few. Thread-safe.
 class ChecksumFileReader {
  public:
-  explicit ChecksumFileReader(proto::InputFile file) : file_(std::move(file)) {}
+  // The defaults cover 1 GiB of records with a page, and all probes of a key lookup.
+  explicit ChecksumFileReader(proto::InputFile file, uint64_t page_checksum_count = 4096,
+                              size_t max_page_count = 32)
+      : file_(std::move(file)),
+        page_checksum_count_(page_checksum_count),
+        max_page_count_(max_page_count) {}
 
   const std::string& get_url() const { return file_.url(); }
   Result<uint64_t> read_checksum(uint64_t checksum_index);
@@ -37,6 +42,8 @@ class ChecksumFileReader {
 
  private:
   const proto::InputFile file_;
+  const uint64_t page_checksum_count_;
+  const size_t max_page_count_;
   Mutex mutex_;
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> pages_ ABSL_GUARDED_BY(mutex_);
 };
@@ -50,6 +57,7 @@ struct RangeBlocks {
   ChecksumFileReader* checksums = nullptr;
   uint64_t checksum_offset_bytes = 0;
   bool has_block_index = false;
+  uint64_t max_cached_frame_count = UINT32_MAX;  // See FrameReader.
 };
 
 // A block is the smallest part of the file that can be read and checked. Intervals count units.
@@ -70,7 +78,9 @@ class RangeReader {
   RecordInterval find_blocks(RecordInterval units, uint64_t max_bytes) const;
 
   // Fills `records` with `blocks`, one or more whole blocks. Returns kDataLoss if one is corrupt.
-  Status read_blocks(RecordInterval blocks, std::span<std::byte> records) const;
+  // `workspace` is as for FrameReader::read_blocks.
+  Status read_blocks(RecordInterval blocks, std::span<std::byte> records,
+                     std::span<std::byte> workspace = {}) const;
 
   // Only read_blocks shows that the entry is intact. Without a block index, it has only the
   // checksum. Requires: the file has block checksums.

@@ -102,7 +102,7 @@ KeySample::KeySample(const proto::JobRecord& job, const sort::RecordFormat& form
   const sort::RecordLayout& layout = layout_;
   const proto::Plan& plan = job.plan();
   const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
-  if (partition_count <= 1) return;
+  if (partition_count <= 1 || job.splits().empty()) return;
   const uint64_t record_count = plan.input_bytes() / layout.get_record_size();
   if (record_count == 0) return;
   const uint64_t sample_count = choose_sample_count(partition_count, record_count, layout);

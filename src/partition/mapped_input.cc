@@ -9,6 +9,20 @@
 #include "provenance/content_digest.h"
 
 namespace rangesort::partition {
+namespace {
+
+proto::ContentDigest make_range_digest(const proto::JobRequest& request,
+                                       const proto::InputFile& file) {
+  proto::ContentDigest digest;
+  digest.set_checksum(file.checksum());
+  if (request.has_text_format()) {
+    digest.set_record_count(file.sorted_range().record_count());
+    digest.set_identity_checksum(file.checksum());
+  }
+  return digest;
+}
+
+}  // namespace
 
 void visit_mapped_files(const proto::JobRecord& job,
                         const std::function<void(uint32_t index, proto::InputFile)>& visit_file,
@@ -16,12 +30,19 @@ void visit_mapped_files(const proto::JobRecord& job,
   const proto::PinnedInputs inputs(job);
   // A commit pins the versions in which it has found the sealed content.
   const bool compares_versions = results == MapResults::kPinnedVersions && !proto::is_sealed(job);
+  std::vector<bool> is_external(inputs.get_count());
+  if (results == MapResults::kPinnedVersions && job.phase() != proto::PLAN) {
+    visit_unplanned_files(job, [&](uint32_t index) { is_external[index] = true; });
+  }
   uint32_t next_index = 0;
   const auto visit_unmapped_files = [&](uint32_t end_index) {
     for (; next_index < end_index; ++next_index) {
       proto::InputFile file = inputs.get_file(next_index);
       file.clear_digest();
       if (estimate_file_bytes(file) == 0) file.mutable_digest();
+      if (is_external[next_index] && file.has_sorted_range()) {
+        *file.mutable_digest() = make_range_digest(job.request(), file);
+      }
       visit_file(next_index, std::move(file));
     }
   };
@@ -68,9 +89,21 @@ void visit_mapped_files(const proto::JobRecord& job,
 }
 
 RankedRuns rank_runs(const proto::JobRecord& job) {
-  RankedRuns runs;
+  RankedRuns runs{.external_runs = list_external_runs(job)};
   IdentityHash hash(job.run_set_id());
+  auto external = runs.external_runs.begin();
+  const auto add_external_runs = [&](uint32_t end_file_index) {
+    for (; external != runs.external_runs.end() && external->first_file_index < end_file_index;
+         ++external) {
+      external->run_id = runs.names.size();
+      runs.names.push_back(external->name);
+      runs.unit_count += external->unit_count;
+      runs.max_row_bytes = std::max(runs.max_row_bytes, external->max_row_bytes);
+      hash.add_values({external->name});
+    }
+  };
   for (const proto::Split& split : job.splits()) {
+    add_external_runs(split.first_file_index());
     for (const proto::RunSummary& run : job.mapped_splits().at(split.id()).runs()) {
       runs.names.push_back(run.name());
       runs.unit_count += job.request().has_text_format() ? run.row_bytes() : run.record_count();
@@ -78,6 +111,7 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
       hash.add_values({run.name()});
     }
   }
+  add_external_runs(UINT32_MAX);
   runs.seal_hash = hash.add_values({static_cast<uint64_t>(job.request().compression())}).get_hash();
   return runs;
 }

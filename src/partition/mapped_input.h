@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "partition/external_runs.h"
 #include "proto/state.pb.h"
 
 namespace rangesort::partition {
@@ -16,14 +17,15 @@ enum class MapResults : uint8_t { kPinnedVersions, kAnyVersion };
 // Calls `visit_file` for each of the job's files, in input order. Those whose splits all have one
 // of `results` get their size and digest, unless those have a gap or an overlap, or differ from a
 // raw file's listed size. The job's own list of files has no digests, which would double its
-// memory.
+// memory. With kPinnedVersions, the files of external runs get the totals in their manifests.
 void visit_mapped_files(const proto::JobRecord& job,
                         const std::function<void(uint32_t index, proto::InputFile)>& visit_file,
                         MapResults results = MapResults::kPinnedVersions);
 
 // The runs in input order, which breaks ties between equal keys.
 struct RankedRuns {
-  std::vector<uint64_t> names;  // By run id.
+  std::vector<uint64_t> names;             // By run id.
+  std::vector<ExternalRun> external_runs;  // They count in all other members too.
   uint64_t unit_count = 0;
   uint64_t max_row_bytes = 0;
   uint64_t seal_hash = 0;  // Equal hashes give equal range files for equal ranges.

@@ -67,6 +67,13 @@ constexpr double kMaxPlannedSizeError = 0.125;
 // estimate of the input was wrong by more than this factor.
 constexpr uint64_t kMaxRangeSizeFactor = 2;
 
+// A range reads about one block of each external run twice, so its slices should have this size.
+constexpr uint64_t kPreferredExternalSliceBytes = 4 * kMiB;
+// With smaller slices, further ranges hardly shorten a reduce.
+constexpr uint64_t kMinExternalSliceBytes = 128 * kKiB;
+// External runs are streamed, so only the cost of a lost reduce limits their windows.
+constexpr uint64_t kMaxExternalWindowBytes = 16 * kGiB;
+
 // An estimate beyond this ratio may rest on blank records at a file's start, so it fails no plan.
 constexpr uint64_t kMaxPlausibleRatio = 64;
 
@@ -102,6 +109,7 @@ struct RecordTotals {
   uint64_t run_count = 0;
   uint64_t stored_bytes = 0;  // Of the runs, or 0 if it is unknown.
   uint64_t max_row_bytes = 0;
+  std::span<const ExternalRun> external_runs;  // They count in all of the above but stored_bytes.
 };
 
 // Returns the units of input that a map sorts at once.
@@ -227,7 +235,8 @@ uint64_t choose_merge_fan_in(uint64_t record_count, const sort::RecordFormat& fo
 // Sets `merge_fan_in` to the number of memory loads in the largest run.
 SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordFormat& format,
                               const ClusterCapacity& cluster, uint64_t record_count,
-                              bool force_map_merge, uint32_t& merge_fan_in) {
+                              uint64_t external_bytes, bool force_map_merge,
+                              uint32_t& merge_fan_in) {
   const uint32_t record_size = format.get_unit_size();
   const uint64_t compressed_sort_bytes =
       cluster.slot_bytes - proto::get_decompression_bytes(cluster.slot_bytes);
@@ -236,11 +245,12 @@ SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordFor
       choose_merge_fan_in(record_count, format, cluster.slot_bytes, sort_bytes, force_map_merge);
   const uint64_t max_run_bytes =
       std::max(std::max(cluster.scratch_bytes, kMinTaskBytes) / kMinRunsPerScratch,
-               job.input_bytes() / cluster.worker_count / kMaxRunsPerScratch);
+               (job.input_bytes() - external_bytes) / cluster.worker_count / kMaxRunsPerScratch);
   const auto get_run_record_count = [&](uint64_t memory_bytes) {
     return std::min(fan_in * get_chunk_units(memory_bytes, format), max_run_bytes / record_size);
   };
-  const uint64_t unplanned_bytes = std::max<uint64_t>(sum_unplanned_bytes(job), record_size);
+  const uint64_t unplanned_bytes =
+      std::max<uint64_t>(sum_unplanned_bytes(job) - external_bytes, record_size);
   const uint64_t required_count =
       std::max(divide_rounding_up(unplanned_bytes / record_size, get_run_record_count(sort_bytes)),
                get_min_task_count(unplanned_bytes, cluster.maps));
@@ -273,6 +283,22 @@ uint64_t choose_range_divisor(uint64_t range_count, uint64_t record_count, uint3
                           part_record_count >= kMinBalancedRecordCount &&
                           part_record_count * record_size >= kMinDividedRangeBytes;
   return is_allowed ? divisor : 1;
+}
+
+// Returns at most `range_count`, unless their tasks would then list too many files.
+uint64_t limit_external_ranges(uint64_t range_count, const RecordTotals& totals,
+                               uint64_t thread_count) {
+  if (totals.external_runs.empty()) return range_count;
+  uint64_t file_count = 0;
+  for (const ExternalRun& run : totals.external_runs) {
+    file_count += run.end_file_index - run.first_file_index;
+  }
+  const uint64_t run_bytes = totals.input_bytes / totals.external_runs.size();
+  const uint64_t max_count =
+      std::max(run_bytes / kPreferredExternalSliceBytes / thread_count * thread_count,
+               std::min(thread_count, run_bytes / kMinExternalSliceBytes));
+  return std::max(std::min(range_count, max_count),
+                  divide_rounding_up(file_count, kMaxExternalFilesPerTask));
 }
 
 // `preferred_count` is 0 if there is no preference.
@@ -308,10 +334,11 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, const Reco
                 std::max(kMaxDefaultRangeCount, kWaveCount * cluster.reduces.slot_count),
                 record_count / kMinBalancedRecordCount / cluster.reduces.thread_count *
                     cluster.reduces.thread_count});
+  const uint64_t parallel_count = limit_external_ranges(
+      choose_task_count(std::max(default_count, min_count), input_bytes, cluster.reduces), totals,
+      cluster.reduces.thread_count);
   const uint64_t range_count = std::min(
-      record_count, requested_count != 0 ? requested_count
-                                         : choose_task_count(std::max(default_count, min_count),
-                                                             input_bytes, cluster.reduces));
+      record_count, requested_count != 0 ? requested_count : std::max(parallel_count, min_count));
   if (range_count > kMaxRangeCount) {
     return make_error(StatusCode::kInvalidArgument, "ranges={} exceeds the limit of {}",
                       range_count, kMaxRangeCount);
@@ -326,7 +353,8 @@ bool can_merge_rows(uint64_t max_row_bytes, uint64_t slot_bytes, uint64_t window
 Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::RecordFormat& format,
                                 const ClusterCapacity& cluster, const RecordTotals& totals,
                                 uint64_t preferred_range_count) {
-  const auto [record_count, input_bytes, run_count, stored_bytes, max_row_bytes] = totals;
+  const auto [record_count, input_bytes, run_count, stored_bytes, max_row_bytes, external_runs] =
+      totals;
   const uint32_t record_size = format.get_unit_size();
   uint64_t window_capacity =
       get_window_capacity(cluster.slot_bytes, record_size, format.get_key_size(), run_count);
@@ -336,11 +364,19 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
                       "raise --memory or lower --threads",
                       input_bytes, run_count, cluster.min_memory_bytes);
   }
+  if (!external_runs.empty()) {
+    window_capacity -= std::min(
+        window_capacity - 1,
+        divide_rounding_up(get_external_memory_bytes(cluster.slot_bytes, true), record_size));
+  }
   if (!can_merge_rows(max_row_bytes, cluster.slot_bytes, window_capacity)) {
     return make_error(StatusCode::kInvalidArgument,
                       "a record and its key have row_bytes={}, more than worker memory={} can "
                       "merge: raise --memory or lower --threads",
                       max_row_bytes, cluster.min_memory_bytes);
+  }
+  if (!external_runs.empty() && record_count - sum_unit_counts(external_runs) <= window_capacity) {
+    window_capacity = kMaxExternalWindowBytes / record_size;
   }
   uint64_t window_count = choose_window_count(record_count, window_capacity, format);
   RS_ASSIGN_OR_RETURN(uint64_t range_count,
@@ -352,7 +388,7 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
   }
   if (range_count >= count_single_batch_ranges(record_count, window_capacity)) {
     window_count = range_count;
-  } else {
+  } else if (external_runs.empty()) {
     // The other half of a reducer's memory holds further windows of the range, as stored.
     window_capacity = std::max(divide_rounding_up(window_capacity, 2), 2 * max_row_bytes);
     window_count = choose_window_count(record_count, window_capacity, format);
@@ -419,19 +455,32 @@ Result<proto::PlanChange> plan_input(const proto::JobRecord& job, const sort::Re
                                      const std::vector<WorkerCapacity>& workers,
                                      bool force_map_merge, uint64_t input_bytes) {
   proto::PlanChange change;
-  const uint64_t record_count = std::max<uint64_t>(input_bytes / format.get_unit_size(), 1);
   const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
+  const std::vector<ExternalRun> external_runs = select_external_runs(job, cluster.slot_bytes);
+  uint64_t external_bytes = 0;
+  for (const ExternalRun& run : external_runs) external_bytes += run.size_bytes;
+  const uint64_t record_count =
+      std::max<uint64_t>((input_bytes - external_bytes) / format.get_unit_size(), 1);
   uint32_t merge_fan_in = 0;
-  std::vector<proto::Split> splits = plan_splits(
-      job, choose_split_sizes(job, format, cluster, record_count, force_map_merge, merge_fan_in));
+  std::vector<proto::Split> splits =
+      plan_splits(job,
+                  choose_split_sizes(job, format, cluster, record_count, external_bytes,
+                                     force_map_merge, merge_fan_in),
+                  external_runs);
   change.mutable_added_splits()->Add(splits.begin(), splits.end());
   if (keeps_plan(job)) return change;
   splits.insert(splits.end(), job.splits().begin(), job.splits().end());
   const double input_fraction =
       input_bytes < job.input_bytes() ? 1.0 * input_bytes / job.input_bytes() : 1;
+  const uint64_t mapped_count = splits.empty() ? 0 : record_count;
   const RecordTotals totals = {
-      format.has_rows() ? static_cast<uint64_t>(kRowBytesPerTextByte * record_count) : record_count,
-      record_count * format.get_unit_size(), estimate_run_count(job, splits, input_fraction)};
+      .record_count =
+          sum_unit_counts(external_runs) +
+          (format.has_rows() ? static_cast<uint64_t>(kRowBytesPerTextByte * mapped_count)
+                             : mapped_count),
+      .input_bytes = external_bytes + mapped_count * format.get_unit_size(),
+      .run_count = external_runs.size() + estimate_run_count(job, splits, input_fraction),
+      .external_runs = external_runs};
   RS_ASSIGN_OR_RETURN(*change.mutable_plan(), create_plan(job.request(), format, cluster, totals,
                                                           /*preferred_range_count=*/0));
   change.mutable_plan()->set_merge_fan_in(merge_fan_in);
@@ -476,11 +525,11 @@ Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::Recor
   const proto::Plan& planned = job.plan();
   const auto [min_bytes, max_bytes] = std::minmax({input_bytes, planned.input_bytes()});
   const bool keeps_ranges = max_bytes <= kMaxRangeSizeFactor * min_bytes;
-  RS_ASSIGN_OR_RETURN(
-      proto::Plan plan,
-      create_plan(job.request(), format, get_capacity(job, workers, true),
-                  {record_count, input_bytes, run_count, job.shuffle_bytes(), max_row_bytes},
-                  keeps_ranges ? planned.range_count() : 0));
+  RS_ASSIGN_OR_RETURN(proto::Plan plan,
+                      create_plan(job.request(), format, get_capacity(job, workers, true),
+                                  {record_count, input_bytes, run_count, job.shuffle_bytes(),
+                                   max_row_bytes, list_external_runs(job)},
+                                  keeps_ranges ? planned.range_count() : 0));
   plan.set_merge_fan_in(planned.merge_fan_in());
   return plan;
 }
@@ -498,7 +547,8 @@ std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
   plan.set_window_capacity(std::min(plan.window_capacity(),
                                     get_window_capacity(plan.slot_bytes(), format.get_unit_size(),
                                                         format.get_key_size(), run_count)));
-  if (!can_merge_rows(plan.max_row_bytes(), plan.slot_bytes(), plan.window_capacity())) {
+  if (!can_merge_rows(plan.max_row_bytes(), plan.slot_bytes(), plan.window_capacity()) ||
+      !list_external_runs(job).empty()) {
     return std::nullopt;
   }
   for (const proto::Range& range : job.ranges()) {

@@ -18,17 +18,6 @@ constexpr uint32_t kMaxFilesPerSplit = 512;
 // It also keeps several copies of their URLs there.
 constexpr uint64_t kMaxUrlBytesPerSplit = 256 * kKiB;
 
-// Calls `visit` with the index of each file that is in no split.
-void visit_unplanned_files(const proto::JobRecord& job,
-                           const std::function<void(uint32_t)>& visit) {
-  uint32_t index = 0;
-  for (const proto::Split& split : job.splits()) {
-    for (; index < split.first_file_index(); ++index) visit(index);
-    index = split.first_file_index() + split.file_count();
-  }
-  for (; index < job.packed_inputs().file_count(); ++index) visit(index);
-}
-
 class SplitPlanner {
  public:
   SplitPlanner(const proto::JobRecord& job, const SplitSizes& sizes)
@@ -113,6 +102,16 @@ class SplitPlanner {
 
 }  // namespace
 
+void visit_unplanned_files(const proto::JobRecord& job,
+                           const std::function<void(uint32_t)>& visit) {
+  uint32_t index = 0;
+  for (const proto::Split& split : job.splits()) {
+    for (; index < split.first_file_index(); ++index) visit(index);
+    index = split.first_file_index() + split.file_count();
+  }
+  for (; index < job.packed_inputs().file_count(); ++index) visit(index);
+}
+
 void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs,
                   proto::Split& split) {
   IdentityHash hash(job.run_set_id());
@@ -170,10 +169,16 @@ uint64_t sum_unplanned_bytes(const proto::JobRecord& job) {
   return sum;
 }
 
-std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes) {
+std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes,
+                                      std::span<const ExternalRun> external_runs) {
   SplitPlanner planner(job, sizes);
   uint32_t next_index = 0;
   visit_unplanned_files(job, [&](uint32_t index) {
+    if (!external_runs.empty() && index >= external_runs.front().first_file_index) {
+      if (index + 1 == external_runs.front().end_file_index)
+        external_runs = external_runs.subspan(1);
+      return;
+    }
     if (std::exchange(next_index, index + 1) != index) planner.end_group();
     planner.add_file(index);
   });

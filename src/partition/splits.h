@@ -3,9 +3,11 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
+#include "partition/external_runs.h"
 #include "proto/pinned_inputs.h"
 #include "proto/state.pb.h"
 
@@ -35,12 +37,17 @@ struct SplitSizes {
   uint64_t compressed_run_record_count;
 };
 
-// Returns the estimated size of the files of `job` that have no split.
+// Calls `visit` with the index of each file of `job` that is in no split.
+void visit_unplanned_files(const proto::JobRecord& job, const std::function<void(uint32_t)>& visit);
+
+// Returns the estimated size of those files.
 uint64_t sum_unplanned_bytes(const proto::JobRecord& job);
 
-// Returns splits for those files. Raw and seekable files are divided into parts of about
-// `target_bytes`, and adjacent small files share a split. Other files have one each.
-std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes);
+// Returns splits for those files, except those of `external_runs`. Raw and seekable files are
+// divided into parts of about `target_bytes`, and adjacent small files share a split. Other files
+// have one each.
+std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes,
+                                      std::span<const ExternalRun> external_runs = {});
 
 // Returns two splits with the records of `split` in their order: halves of its files, or of its
 // part of one file. Requires: its files are raw, and it has at least two records.

@@ -15,6 +15,8 @@ ErrorCode get_error_code(TaskFailure::Cause cause) {
       return ErrorCode::kInputUnreadable;
     case TaskFailure::INPUT_MALFORMED:
       return ErrorCode::kInputMalformed;
+    case TaskFailure::INPUT_CORRUPT:
+      return ErrorCode::kInputCorrupt;
     case TaskFailure::OUTPUT_UNWRITABLE:
       return ErrorCode::kOutputUnwritable;
     case TaskFailure::SCRATCH_FULL:

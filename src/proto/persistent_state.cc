@@ -166,8 +166,8 @@ void apply_revocation(const RangeRevocation& revocation, JobRecord& job) {
   for (const uint32_t index : revocation.range_indexes()) {
     job.mutable_accepted_files()->erase(index);
   }
-  // A job that was migrated in its commit has no splits.
-  job.set_phase(job.splits().empty() ? PLAN : REDUCE);
+  // A job that was migrated in its commit has no plan.
+  job.set_phase(job.has_plan() ? REDUCE : PLAN);
 }
 
 void apply_commit_decision(const CommitDecision& decision, JobRecord& job) {

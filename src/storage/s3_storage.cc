@@ -247,14 +247,18 @@ Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<st
 
 Status S3Storage::get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) {
   const std::string range = fmt::format("{}-{}", offset, offset + buffer.size() - 1);
-  const Result<S3Response> response = client_->send_request(
-      {.http = {.method = "GET",
-                .headers = {{"if-match", '"' + file.version + '"'}, {"range", "bytes=" + range}},
-                .response_buffer = {reinterpret_cast<char*>(buffer.data()), buffer.size()}},
-       .url = file.url});
+  S3Request request = {
+      .http = {.method = "GET",
+               .headers = {{"range", "bytes=" + range}},
+               .response_buffer = {reinterpret_cast<char*>(buffer.data()), buffer.size()}},
+      .url = file.url};
+  const bool is_pinned = !file.version.empty();
+  if (is_pinned) request.http.headers["if-match"] = '"' + file.version + '"';
+  const Result<S3Response> response = client_->send_request(std::move(request));
   if (!response.ok() && !absl::IsFailedPrecondition(response.status())) return response.status();
   // The reply is checked too, because some stores ignore If-Match or Range.
-  if (!response.ok() || parse_version(response->http.get_header("etag")) != file.version) {
+  if (!response.ok() ||
+      (is_pinned && parse_version(response->http.get_header("etag")) != file.version)) {
     return make_storage_error(StatusCode::kFailedPrecondition, file.url,
                               "file changed: expected size_bytes={} version={}", file.size_bytes,
                               file.version);

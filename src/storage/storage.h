@@ -58,7 +58,7 @@ class Storage {
   virtual Result<FileInfo> get_file_info(const std::string& url) = 0;
 
   // Fills `buffer` from `offset`. Returns kFailedPrecondition unless the file still has the size
-  // and version in `file`, whatever its inode number.
+  // and version in `file`, whatever its inode number. An empty version matches any.
   // Only a back end that loses nothing by small reads calls `on_filled`.
   virtual Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
                             const FillCallback& on_filled = {}) = 0;

@@ -13,10 +13,10 @@ Status make_order_error(uint64_t record_index) {
 
 }  // namespace
 
-RangeChecker::RangeChecker(sort::RecordFormat format)
+RangeChecker::RangeChecker(sort::RecordFormat format, uint32_t range_count)
     : format_(std::move(format)),
-      state_{.block_hasher =
-                 output::BlockHasher(output::get_block_bytes(format_.get_unit_size()))} {
+      state_{.block_hasher = output::BlockHasher(output::get_block_bytes(format_.get_unit_size())),
+             .key_sampler = KeySampler(format_.get_unit_size(), range_count)} {
   if (!format_.has_rows()) order_checker_.emplace(format_.get_layout());
 }
 
@@ -34,7 +34,14 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
     return make_order_error(summary.record_count() + ordered_bytes / record_size);
   }
   summary.set_last_key(layout.get_normalized_key(records.last(record_size).data()));
-  summary.set_record_count(summary.record_count() + records.size() / record_size);
+  const uint64_t first_index = summary.record_count();
+  summary.set_record_count(first_index + records.size() / record_size);
+  for (KeySampler& sampler = state_.key_sampler;
+       sampler.get_next_offset() < summary.record_count();) {
+    const uint64_t index = sampler.get_next_offset();
+    sampler.add_sample(index,
+                       layout.get_normalized_key(&records[(index - first_index) * record_size]));
+  }
   summary.set_checksum(summary.checksum() + checksum);
   add_record_bytes(records);
   return absl::OkStatus();
@@ -59,7 +66,10 @@ Status RangeChecker::add_rows(std::span<const sort::Row> rows,
     if (row.get_key() < key) return make_order_error(summary.record_count() + (&row - rows.data()));
     key = row.get_key();
     checksum += row.hash_record();
-    block_index_.add_record(next_record_offset_);
+    block_index_.add_record(header_bytes_ + next_record_offset_);
+    if (next_record_offset_ >= state_.key_sampler.get_next_offset()) {
+      state_.key_sampler.add_sample(next_record_offset_, sort::truncate_key(key));
+    }
     next_record_offset_ += row.get_record().size();
   }
   summary.set_record_count(summary.record_count() + rows.size());
@@ -70,7 +80,7 @@ Status RangeChecker::add_rows(std::span<const sort::Row> rows,
 
 void RangeChecker::add_header(std::span<const std::byte> header) {
   add_record_bytes(header);
-  next_record_offset_ = header.size();
+  header_bytes_ = header.size();
 }
 
 void RangeChecker::add_record_bytes(std::span<const std::byte> bytes) {
@@ -83,6 +93,7 @@ Result<proto::RangeFile> RangeChecker::describe_file(storage::Storage& storage,
                                                      uint32_t range_count) const {
   proto::RangeFile file = state_.summary;
   file.set_url(url);
+  *file.mutable_key_samples() = state_.key_sampler.get_samples();
   RS_RETURN_IF_ERROR(output::stage_block_checksums(storage, state_.block_hasher, range_count, file,
                                                    format_.has_rows() ? &block_index_ : nullptr));
   return file;

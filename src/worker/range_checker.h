@@ -15,6 +15,7 @@
 #include "sort/record_format.h"
 #include "sort/row.h"
 #include "storage/storage.h"
+#include "worker/key_sampler.h"
 
 namespace rangesort::worker {
 
@@ -25,9 +26,10 @@ class RangeChecker {
   struct State {
     proto::RangeFile summary;
     output::BlockHasher block_hasher;
+    KeySampler key_sampler;
   };
 
-  explicit RangeChecker(sort::RecordFormat format);
+  explicit RangeChecker(sort::RecordFormat format, uint32_t range_count = 1);
 
   // Returns kDataLoss if a key is below its predecessor. Requires: `records` is not empty.
   Status add_records(std::span<const std::byte> records);
@@ -56,7 +58,8 @@ class RangeChecker {
   State state_;
   // Of rows, which are never added again.
   output::BlockIndexBuilder block_index_;
-  uint64_t next_record_offset_ = 0;
+  uint64_t header_bytes_ = 0;
+  uint64_t next_record_offset_ = 0;  // From the end of the header.
 };
 
 }  // namespace rangesort::worker

@@ -13,6 +13,7 @@
 #include "sort/record_merger.h"
 #include "storage/storage.h"
 #include "worker/batch_planner.h"
+#include "worker/external_window.h"
 #include "worker/range_checker.h"
 #include "worker/row_batch_writer.h"
 
@@ -32,7 +33,7 @@ class RangeMerger {
         context_(context),
         writer_(writer),
         unit_size_(job.format.get_unit_size()),
-        checker_(job.format) {
+        checker_(job.format, task.range_count()) {
     if (job.format.has_rows()) row_writer_.emplace(resources.scratch, context, checker_, writer);
     const uint32_t key_size = job.format.get_key_size();
     const uint32_t run_count = job.locations->get_run_count();
@@ -52,6 +53,7 @@ class RangeMerger {
     if (row_writer_ && !task_.header().empty()) {
       RS_RETURN_IF_ERROR(row_writer_->write_header(std::as_bytes(std::span(task_.header()))));
     }
+    if (task_.has_external_input()) return write_external_windows(range_index);
     size_t begin_index = 0;
     size_t started_count = 0;
     while (begin_index < window_sizes_bytes_.size()) {
@@ -103,13 +105,31 @@ class RangeMerger {
     return shape;
   }
 
+  Result<TaskArena::Lease> acquire_memory() {
+    context_.set_activity(Activity::kOther);
+    return resources_.arena.acquire_memory(context_.get_memory().memory_bytes,
+                                           TaskArena::Priority::kLow, context_.get_stop_token());
+  }
+
+  Result<fetch::FetchResult> fetch_batch(const proto::FetchRequest& cuts, fetch::Batch& batch,
+                                         std::span<std::byte> staging) {
+    context_.set_activity(Activity::kFetch);
+    const fetch::BatchRequest request = {
+        .locations = job_.locations.get(),
+        .cuts = &cuts,
+        .batch = &batch,
+        .stored_fraction = limits_.stored_fraction,
+        .staging = staging,
+        .is_cancelled = [&] { return context_.get_stop_token().stop_requested(); },
+        .should_yield = [&] { return resources_.arena.is_high_priority_blocked(); },
+        .on_progress =
+            [&](uint64_t count) { context_.add_progress(count * unit_size_).IgnoreError(); }};
+    return resources_.fetch_client.fetch_batch(request);
+  }
+
   // Writes nothing unless it returns kComplete.
   Result<fetch::FetchResult> try_write_batch(size_t begin_index, size_t end_index) {
-    const std::stop_token stop_token = context_.get_stop_token();
-    context_.set_activity(Activity::kOther);
-    RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease,
-                        resources_.arena.acquire_memory(context_.get_memory().memory_bytes,
-                                                        TaskArena::Priority::kLow, stop_token));
+    RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease, acquire_memory());
     std::span<std::byte> memory = lease->get_span();
     const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
     proto::FetchRequest cuts;
@@ -117,19 +137,7 @@ class RangeMerger {
     if (shape.record_counts.size() > 1) memory = memory.first(memory_bytes_);
     const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(std::move(shape), memory);
     context_.set_remaining_bytes(2 * unwritten_bytes_);  // The passes are fetch and merge.
-    context_.set_activity(Activity::kFetch);
-    const fetch::BatchRequest request = {
-        .locations = job_.locations.get(),
-        .cuts = &cuts,
-        .batch = batch.get(),
-        .stored_fraction = limits_.stored_fraction,
-        .staging = staging,
-        .is_cancelled = [&] { return stop_token.stop_requested(); },
-        .should_yield = [&] { return resources_.arena.is_high_priority_blocked(); },
-        .on_progress =
-            [&](uint64_t count) { context_.add_progress(count * unit_size_).IgnoreError(); }};
-    RS_ASSIGN_OR_RETURN(const fetch::FetchResult result,
-                        resources_.fetch_client.fetch_batch(request));
+    RS_ASSIGN_OR_RETURN(const fetch::FetchResult result, fetch_batch(cuts, *batch, staging));
     if (const std::optional<double> fraction = batch->get_overflow_fraction()) {
       limits_.stored_fraction = std::max(limits_.stored_fraction, *fraction);
     }
@@ -142,12 +150,80 @@ class RangeMerger {
     return result;
   }
 
-  // Appends the batch as one segment, which the storage can have produced again.
-  Status merge_records(fetch::Batch& batch, bool is_last, std::span<std::byte> workspace) {
-    uint64_t size_bytes = 0;
-    for (size_t index = 0; index < batch.get_shape().record_counts.size(); ++index) {
-      size_bytes += batch.count_records(index) * unit_size_;
+  Status write_external_windows(uint32_t range_index) {
+    RS_ASSIGN_OR_RETURN(const auto format,
+                        output::OutputFormat::parse(task_.external_input().format()));
+    for (size_t index = 0; index < window_sizes_bytes_.size(); ++index) {
+      RS_RETURN_IF_ERROR(inject_fault("reduce.window", task_.output_url()));
+      while (true) {
+        RS_ASSIGN_OR_RETURN(const fetch::FetchResult result,
+                            try_write_external_window(format, index));
+        if (result == fetch::FetchResult::kComplete) break;
+        log_info("memory_yielded range_index={} window_count=1", range_index);
+      }
     }
+    return {};
+  }
+
+  // As try_write_batch. Only an upper bound of the size of the fetched slices is known.
+  Result<fetch::FetchResult> try_write_external_window(const output::OutputFormat& format,
+                                                       size_t index) {
+    const proto::ExternalInput& input = task_.external_input();
+    RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease, acquire_memory());
+    std::span<std::byte> memory = lease->get_span();
+    const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
+    proto::FetchRequest cuts;
+    fetch::Batch::Shape shape = describe_batch(index, index + 1, cuts);
+    const uint64_t max_count =
+        std::min(input.max_fetched_unit_count(), shape.record_counts[0] + shape.max_count_error);
+    shape.record_counts = {max_count / 2};
+    shape.max_count_error = max_count - max_count / 2;
+    const auto batch = fetch::Batch::create(std::move(shape), memory);
+    for (const proto::ExternalFiles& run : input.runs())
+      batch->get_delivered_runs().complete_slice(run.run_id());
+    context_.set_remaining_bytes(unwritten_bytes_ + max_count * unit_size_);
+    RS_ASSIGN_OR_RETURN(const fetch::FetchResult result, fetch_batch(cuts, *batch, staging));
+    if (result != fetch::FetchResult::kComplete) return result;
+    RS_ASSIGN_OR_RETURN(fetch::SliceList slices, batch->read_window(0, staging));
+    ExternalWindow window(format, input, cuts.interval(), std::move(slices),
+                          batch->get_unused_memory(), context_);
+    const bool is_last = index + 1 == window_sizes_bytes_.size();
+    RS_RETURN_IF_ERROR(row_writer_
+                           ? row_writer_->write_steps(window, cuts, is_last, lease->get_span())
+                           : merge_steps(window, is_last, staging));
+    unwritten_bytes_ -= window_sizes_bytes_[index];
+    return result;
+  }
+
+  Status merge_steps(ExternalWindow& window, bool is_last, std::span<std::byte> workspace) {
+    for (ExternalWindow::Step step; !step.is_last;) {
+      RS_ASSIGN_OR_RETURN(step, window.read_step());
+      RS_RETURN_IF_ERROR(append_segment({step.size_bytes}, [&](size_t) { return step.slices; },
+                                        is_last && step.is_last, workspace, {}));
+    }
+    return {};
+  }
+
+  Status merge_records(fetch::Batch& batch, bool is_last, std::span<std::byte> workspace) {
+    std::vector<uint64_t> sizes_bytes;
+    for (size_t index = 0; index < batch.get_shape().record_counts.size(); ++index) {
+      sizes_bytes.push_back(batch.count_records(index) * unit_size_);
+    }
+    const auto read_window = [&](size_t index) {
+      if (index == 0)
+        context_.set_remaining_bytes(2 * unwritten_bytes_ +
+                                     std::reduce(sizes_bytes.begin(), sizes_bytes.end()));
+      return batch.read_window(index, workspace);
+    };
+    return append_segment(sizes_bytes, read_window, is_last, workspace, batch.get_unused_memory());
+  }
+
+  // Merges windows of these sizes into one segment, which the storage can have produced again.
+  Status append_segment(const std::vector<uint64_t>& sizes_bytes,
+                        const std::function<Result<fetch::SliceList>(size_t index)>& read_window,
+                        bool is_last, std::span<std::byte> workspace,
+                        std::span<std::byte> spare_memory) {
+    const uint64_t size_bytes = std::reduce(sizes_bytes.begin(), sizes_bytes.end());
     const RangeChecker::State initial_state = checker_.get_state();
     std::unique_ptr<sort::RecordSource> merger;
     size_t window_index = 0;
@@ -158,14 +234,12 @@ class RangeMerger {
       if (offset_bytes == 0) {
         window_index = window_end_bytes = 0;
         checker_.restore_state(initial_state);
-        context_.set_remaining_bytes(2 * unwritten_bytes_ + size_bytes);
       }
       for (; offset_bytes == window_end_bytes; ++window_index) {
         merger.reset();
-        RS_ASSIGN_OR_RETURN(const fetch::SliceList slices,
-                            batch.read_window(window_index, workspace));
+        RS_ASSIGN_OR_RETURN(const fetch::SliceList slices, read_window(window_index));
         merger = sort::make_record_merger(job_.format.get_layout(), slices, workspace);
-        window_end_bytes += batch.count_records(window_index) * unit_size_;
+        window_end_bytes += sizes_bytes[window_index];
       }
       RS_ASSIGN_OR_RETURN(
           const size_t record_count,
@@ -186,7 +260,7 @@ class RangeMerger {
       return size;
     };
     const Status write_status = writer_.append_records(
-        {size_bytes, produce_bytes, context_.get_stop_token(), is_last}, batch.get_unused_memory());
+        {size_bytes, produce_bytes, context_.get_stop_token(), is_last}, spare_memory);
     RS_RETURN_IF_ERROR(merge_status);
     return attach_failure_cause(write_status, ErrorSource::kOutput);
   }

@@ -24,8 +24,9 @@ bool divides_truncated_key(const proto::Cut& cut) {
 class RecordExtractor {
  public:
   // If `key_buffer` is empty, the rows of `source` must stay valid. Otherwise it holds any key.
-  RecordExtractor(sort::RowSource& source, RangeChecker& checker, std::span<std::byte> key_buffer)
-      : source_(source), checker_(checker), key_buffer_(key_buffer) {}
+  RecordExtractor(sort::RowSource& source, RangeChecker& checker, std::span<std::byte> key_buffer,
+                  std::optional<std::string_view> previous_key)
+      : source_(source), checker_(checker), key_buffer_(key_buffer), previous_key_(previous_key) {}
 
   // Fills `space`, or a prefix of it at the end, and returns that size.
   Result<size_t> read_bytes(std::span<std::byte> space) {
@@ -101,17 +102,21 @@ Status RowBatchWriter::write_header(std::span<const std::byte> header) {
       ErrorSource::kOutput);
 }
 
-Status RowBatchWriter::write_batch(fetch::Batch& batch, const proto::FetchRequest& cuts,
-                                   bool is_last, uint64_t later_bytes,
-                                   std::span<std::byte> memory) {
+Result<bool> RowBatchWriter::needs_chunks(const proto::FetchRequest& cuts, bool is_last) const {
   const bool ends_within_key = divides_truncated_key(cuts.interval().upper());
   if (is_last && ends_within_key) {
     return make_error(StatusCode::kInvalidArgument,
                       "a range ends among keys that agree in max_cut_key_size={} bytes",
                       sort::kMaxCutKeySize);
   }
-  const bool uses_chunks = chunks_.get_count() > 0 || ends_within_key ||
-                           std::ranges::any_of(cuts.inner_cuts(), divides_truncated_key);
+  return chunks_.get_count() > 0 || ends_within_key ||
+         std::ranges::any_of(cuts.inner_cuts(), divides_truncated_key);
+}
+
+Status RowBatchWriter::write_batch(fetch::Batch& batch, const proto::FetchRequest& cuts,
+                                   bool is_last, uint64_t later_bytes,
+                                   std::span<std::byte> memory) {
+  RS_ASSIGN_OR_RETURN(const bool uses_chunks, needs_chunks(cuts, is_last));
   const size_t window_count = batch.get_shape().record_counts.size();
   uint64_t batch_bytes = 0;
   for (size_t index = 0; index < window_count; ++index) batch_bytes += batch.count_records(index);
@@ -134,7 +139,31 @@ Status RowBatchWriter::write_batch(fetch::Batch& batch, const proto::FetchReques
       RS_RETURN_IF_ERROR(chunks_.add_chunk(*merger, row_bytes, staging));
     }
   }
-  if (!uses_chunks || ends_within_key) return {};
+  if (!uses_chunks || divides_truncated_key(cuts.interval().upper())) return {};
+  return write_chunks(is_last, staging, memory);
+}
+
+Status RowBatchWriter::write_steps(ExternalWindow& window, const proto::FetchRequest& cuts,
+                                   bool is_last, std::span<std::byte> memory) {
+  RS_ASSIGN_OR_RETURN(const bool uses_chunks, needs_chunks(cuts, is_last));
+  const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
+  std::optional<std::string> previous_key;
+  for (ExternalWindow::Step step; !step.is_last; previous_key = step.last_key) {
+    RS_ASSIGN_OR_RETURN(step, window.read_step());
+    const std::unique_ptr<sort::RowSource> merger = sort::make_row_merger(step.slices);
+    if (!uses_chunks) {
+      RS_RETURN_IF_ERROR(write_rows(*merger, step.size_bytes, is_last && step.is_last, staging,
+                                    /*key_buffer=*/{}, previous_key));
+    } else if (step.size_bytes > 0) {
+      RS_RETURN_IF_ERROR(chunks_.add_chunk(*merger, step.size_bytes, staging));
+    }
+  }
+  if (!uses_chunks || divides_truncated_key(cuts.interval().upper())) return {};
+  return write_chunks(is_last, staging, memory);
+}
+
+Status RowBatchWriter::write_chunks(bool is_last, std::span<std::byte> staging,
+                                    std::span<std::byte> memory) {
   const uint64_t row_bytes = chunks_.get_row_bytes();
   const std::span<std::byte> key_buffer =
       memory.last(std::min(memory.size(), chunks_.get_max_row_bytes()));
@@ -144,8 +173,9 @@ Status RowBatchWriter::write_batch(fetch::Batch& batch, const proto::FetchReques
 }
 
 Status RowBatchWriter::write_rows(sort::RowSource& source, uint64_t row_bytes, bool is_last,
-                                  std::span<std::byte> staging, std::span<std::byte> key_buffer) {
-  RecordExtractor extractor(source, checker_, key_buffer);
+                                  std::span<std::byte> staging, std::span<std::byte> key_buffer,
+                                  std::optional<std::string_view> previous_key) {
+  RecordExtractor extractor(source, checker_, key_buffer, previous_key);
   const auto produce_bytes = [&](uint64_t, std::span<std::byte> space) -> Result<size_t> {
     context_.set_activity(Activity::kMerge);
     RS_ASSIGN_OR_RETURN(const size_t size_bytes, attach_failure_cause(extractor.read_bytes(space),

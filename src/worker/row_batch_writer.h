@@ -8,6 +8,7 @@
 #include "fetch/batch.h"
 #include "output/range_writer.h"
 #include "proto/fetch.pb.h"
+#include "worker/external_window.h"
 #include "worker/range_checker.h"
 #include "worker/row_chunks.h"
 #include "worker/task_context.h"
@@ -33,9 +34,16 @@ class RowBatchWriter {
   Status write_batch(fetch::Batch& batch, const proto::FetchRequest& cuts, bool is_last,
                      uint64_t later_bytes, std::span<std::byte> memory);
 
+  // Likewise for a batch of one window that has external runs.
+  Status write_steps(ExternalWindow& window, const proto::FetchRequest& cuts, bool is_last,
+                     std::span<std::byte> memory);
+
  private:
+  Result<bool> needs_chunks(const proto::FetchRequest& cuts, bool is_last) const;
+  Status write_chunks(bool is_last, std::span<std::byte> staging, std::span<std::byte> memory);
   Status write_rows(sort::RowSource& source, uint64_t row_bytes, bool is_last,
-                    std::span<std::byte> staging, std::span<std::byte> key_buffer);
+                    std::span<std::byte> staging, std::span<std::byte> key_buffer,
+                    std::optional<std::string_view> previous_key = {});
 
   TaskContext& context_;
   RangeChecker& checker_;

@@ -11,6 +11,7 @@
 #include "worker/map_task.h"
 #include "worker/query_task.h"
 #include "worker/reduce_task.h"
+#include "worker/search_task.h"
 #include "worker/storage_tasks.h"
 
 namespace rangesort::worker {
@@ -103,6 +104,9 @@ Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& resul
                       task.attempt().job_id());
   }
   const ActiveJob& job = *running.job;
+  if (task.query().has_external_input()) {
+    return execute_search_task(task.query(), resources_.arena, context, result);
+  }
   if (task.has_query()) {
     return execute_query_task(task.query(), job, resources_.runs, context, result);
   }

@@ -152,7 +152,9 @@ InputDifference::InputDifference(const proto::JobRecord& job,
     if (has_same_size && has_same_hashes && is_pinned_version(pinned.version(), file.version()))
       continue;
     if (!has_same_size || !has_same_hashes || file.header_bytes() != pinned.header_bytes() ||
-        file.checksum() != get_range_checksum(pinned)) {
+        file.checksum() != get_range_checksum(pinned) ||
+        (pinned.has_sorted_range() &&
+         pinned.sorted_range().SerializeAsString() != file.sorted_range().SerializeAsString())) {
       resized_indexes.push_back(index);
     } else {
       other_versions.emplace_back(index, file.version());

@@ -137,7 +137,7 @@ void JobExecution::advance_sealing() {
     *pending_seal_->mutable_plan() = *std::move(plan);
     if (runs.seal_hash != job.seal_hash() && runs.unit_count > 0) {
       job_.set_phase(proto::REBALANCE);
-      rebalancing_.emplace(job_, *maps_, pending_seal_->plan(), runs.unit_count, runs.names.size());
+      rebalancing_.emplace(job_, *maps_, pending_seal_->plan(), runs);
     }
   }
   if (rebalancing_ && !rebalancing_->try_finish(*pending_seal_->mutable_ranges())) return;
@@ -183,6 +183,7 @@ std::vector<Stage*> JobExecution::list_stages() {
   if (maps_) stages.push_back(&*maps_);
   if (second_read_) stages.push_back(&*second_read_);
   if (rebalancing_ && rebalancing_->find_tasks() != nullptr) stages.push_back(&*rebalancing_);
+  if (Stage* stage = rebalancing_ ? rebalancing_->find_search() : nullptr) stages.push_back(stage);
   if (reduces_) stages.push_back(&*reduces_);
   if (Stage* stage = commit_.find_stage()) stages.push_back(stage);
   return stages;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "partition/external_runs.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/record_sizes.h"
@@ -24,6 +25,11 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
       input_checksum += run.checksum();
       record_bytes += run.size_bytes();
     }
+  }
+  for (const partition::ExternalRun& run : partition::list_external_runs(job)) {
+    input_count += run.record_count;
+    input_checksum += run.checksum;
+    record_bytes += run.unit_count;
   }
   // Text may have headers, blank lines and rejected records, and lack its last terminator.
   const uint64_t input_bytes = job.request().has_text_format() ? record_bytes : job.input_bytes();

@@ -60,12 +60,19 @@ partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
 }  // namespace
 
 RebalanceStage::RebalanceStage(ExecutionContext& job, MapStage& maps, const proto::Plan& plan,
-                               uint64_t record_count, uint32_t run_count)
+                               const partition::RankedRuns& runs)
     : job_(job),
       maps_(maps),
-      parameters_(create_parameters(job, maps.get_runs(), plan, record_count, run_count)),
-      rebalancer_(parameters_, sort::read_cut_messages(job.job.partitioning().cuts())) {
-  if (!rebalancer_.is_finished()) start_round();
+      parameters_(
+          create_parameters(job, maps.get_runs(), plan, runs.unit_count, runs.names.size())),
+      external_runs_(runs.external_runs),
+      external_cuts_(external_runs_.empty()
+                         ? partition::ExternalCuts()
+                         : partition::choose_external_cuts(job.job, external_runs_, parameters_)),
+      rebalancer_(parameters_, 2 * partition::sum_unit_counts(external_runs_) > runs.unit_count
+                                   ? std::move(external_cuts_.hints)
+                                   : sort::read_cut_messages(job.job.partitioning().cuts())) {
+  if (!rebalancer_.is_finished() && external_cuts_.ranges.empty()) start_round();
 }
 
 double RebalanceStage::get_progress() const {
@@ -78,6 +85,9 @@ void RebalanceStage::start_round() {
   for (uint32_t run_id = 0; run_id < parameters_.run_count; ++run_id) {
     ungrouped_run_ids_.insert(ungrouped_run_ids_.end(), run_id);
   }
+  for (const partition::ExternalRun& run : external_runs_) ungrouped_run_ids_.erase(run.run_id);
+  if (!external_runs_.empty())
+    search_.emplace(job_, external_runs_, rebalancer_, finished_round_count_);
   const auto get_group_holder = [this](uint32_t index) { return groups_.at(index).holder; };
   tasks_.emplace(
       job_.context, job_.cluster, parameters_.run_count,
@@ -106,6 +116,10 @@ std::optional<WorkerIndex> RebalanceStage::find_holder(uint32_t run_id) const {
 }
 
 bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>& ranges) {
+  if (search_ && search_->find_tasks()->get_required_count() == 0) {
+    search_.reset();
+    answered_run_count_ += external_runs_.size();
+  }
   if (answered_run_count_ == parameters_.run_count) {
     tasks_.reset();
     if (!rebalancer_.try_finish_round()) return false;
@@ -115,7 +129,8 @@ bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>
   }
   if (!tasks_) {
     size_t window_count = 0;
-    for (proto::Range& range : rebalancer_.take_ranges()) {
+    for (proto::Range& range :
+         rebalancer_.is_finished() ? rebalancer_.take_ranges() : std::move(external_cuts_.ranges)) {
       window_count += range.windows_size();
       *ranges.Add() = std::move(range);
     }
@@ -137,6 +152,7 @@ bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>
   for (const uint32_t index : outdated_indexes) dissolve_group(index);
   create_groups();
   tasks_->assign_tasks();
+  if (search_) search_->find_tasks()->assign_tasks();
   return false;
 }
 

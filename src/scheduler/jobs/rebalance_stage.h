@@ -6,7 +6,9 @@
 #include <set>
 #include <vector>
 
+#include "partition/external_cuts.h"
 #include "partition/rebalancer.h"
+#include "scheduler/jobs/external_search.h"
 #include "scheduler/jobs/map_stage.h"
 
 namespace rangesort::scheduler {
@@ -16,9 +18,11 @@ namespace rangesort::scheduler {
 class RebalanceStage final : public Stage {
  public:
   RebalanceStage(ExecutionContext& job, MapStage& maps, const proto::Plan& plan,
-                 uint64_t record_count, uint32_t run_count);
+                 const partition::RankedRuns& runs);
 
   TaskSet* find_tasks() override { return tasks_ ? &*tasks_ : nullptr; }
+  // Returns the round's stage for the external runs, or null.
+  Stage* find_search() { return search_ ? &*search_ : nullptr; }
   // Returns a fraction that never decreases. The number of rounds is not known in advance.
   double get_progress() const;
 
@@ -46,11 +50,14 @@ class RebalanceStage final : public Stage {
   ExecutionContext& job_;
   MapStage& maps_;
   const partition::Rebalancer::Parameters parameters_;
+  const std::vector<partition::ExternalRun> external_runs_;
+  partition::ExternalCuts external_cuts_;
   partition::Rebalancer rebalancer_;
   uint32_t finished_round_count_ = 0;
 
   // Of the current round.
   std::optional<TaskSet> tasks_;
+  std::optional<ExternalSearch> search_;
   std::map<uint32_t, RunGroup> groups_;  // Unanswered. The task index is the first run id.
   std::set<uint32_t> ungrouped_run_ids_;
   uint32_t answered_run_count_ = 0;

@@ -8,6 +8,11 @@ namespace rangesort::scheduler {
 
 ReduceStage::ReduceStage(ExecutionContext& job)
     : job_(job), tasks_(job.context, job.cluster, job.job.ranges_size(), create_policy()) {
+  if (const partition::RankedRuns runs = partition::rank_runs(job.job);
+      !runs.external_runs.empty()) {
+    external_files_.emplace(job.job, runs.external_runs);
+    mapped_unit_count_ = runs.unit_count - partition::sum_unit_counts(runs.external_runs);
+  }
   job.details.clear_range_size_bytes();
   for (int index = 0; index < job.job.ranges_size(); ++index) {
     uint64_t unit_count = 0;
@@ -66,6 +71,7 @@ TaskSet::Policy ReduceStage::create_policy() {
             task.mutable_reduce()->set_header(job.request().text_format().header());
             task.mutable_reduce()->set_range_count(job.ranges_size());
             task.mutable_reduce()->set_compression(job.request().compression());
+            if (external_files_) add_external_input(*task.mutable_reduce());
           },
       .rate_worker =
           [this](const Worker& worker, uint32_t) {
@@ -86,6 +92,18 @@ TaskSet::Policy ReduceStage::create_policy() {
             return job_.budget.try_charge(get_range_bytes(index), is_trial);
           },
       .balances_hosts = true};
+}
+
+void ReduceStage::add_external_input(proto::ReduceTask& task) const {
+  const proto::JobRecord& job = job_.job;
+  proto::ExternalInput& input = *task.mutable_external_input();
+  *input.mutable_format() = proto::make_record_format(job.request());
+  input.set_max_fetched_unit_count(std::min(mapped_unit_count_, job.plan().window_capacity()));
+  proto::Interval interval = task.range().windows().rbegin()->interval();
+  *interval.mutable_lower() = task.range().windows(0).interval().lower();
+  external_files_->add_files(interval, input);
+  task.set_stored_fraction(static_cast<double>(job.shuffle_bytes()) /
+                           std::max<uint64_t>(mapped_unit_count_ * job_.format.get_unit_size(), 1));
 }
 
 void ReduceStage::rerun_range(uint32_t range_index) {

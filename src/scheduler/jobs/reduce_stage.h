@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "partition/external_runs.h"
 #include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/stage.h"
 
@@ -29,11 +30,14 @@ class ReduceStage final : public Stage {
 
  private:
   TaskSet::Policy create_policy();
+  void add_external_input(proto::ReduceTask& task) const;
   uint64_t get_range_bytes(uint32_t range_index) const;
 
   ExecutionContext& job_;
   TaskSet tasks_;
-  uint64_t run_bytes_ = 0;  // An estimate, before compression.
+  std::optional<partition::ExternalFileIndex> external_files_;
+  uint64_t mapped_unit_count_ = 0;  // Only with external_files_.
+  uint64_t run_bytes_ = 0;          // An estimate, before compression.
   std::set<uint32_t> started_ranges_;
   std::set<uint32_t> revoked_ranges_;
   std::set<WorkerIndex> isolated_workers_;

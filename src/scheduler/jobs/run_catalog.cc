@@ -80,6 +80,10 @@ RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
     input_bytes_ += entry.size_bytes;
     estimated_count_ += entry.is_size_estimated ? 1 : 0;
   }
+  for (const partition::ExternalRun& run : partition::list_external_runs(job.job)) {
+    input_bytes_ += run.size_bytes;
+    mapped_bytes_ += run.size_bytes;
+  }
   std::ranges::stable_sort(entries_, std::greater(), &Entry::size_bytes);
   unmapped_count_ = entries_.size();
   for (uint32_t index = 0; index < entries_.size(); ++index) {

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "input/text_reader.h"
+#include "partition/external_runs.h"
 #include "proto/job_error.h"
 #include "proto/record_sizes.h"
 #include "proto/text_parts.h"
@@ -52,8 +53,11 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
                                                      counts.rejected_count(), limit));
         }
       });
-  // A dataset's job may have only a few late records.
-  if (error || counts.record_count() == 0 || request.has_dataset()) return error;
+  // A dataset's job may have only a few late records. An external run was sorted by this key.
+  if (error || counts.record_count() == 0 || request.has_dataset() ||
+      !partition::list_external_runs(job).empty()) {
+    return error;
+  }
   const text::TextFormat format =
       text::RecordSyntax::parse(proto::make_record_format(request)).value().format;
   const size_t field_index = std::countr_one(present_field_mask);

@@ -43,9 +43,12 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_comparisons(
     const proto::InputFile& pinned = inputs.get_file(index);
     const auto modified = files_by_url.find(pinned.url());
     if (modified == files_by_url.end()) continue;
-    // A job that was migrated in its commit has no splits.
+    // A job that was migrated in its commit has no plan. An external run is not read again, so
+    // only a new link or mode counts as equal.
     if (proto::get_stored_bytes(*modified->second) == proto::get_stored_bytes(pinned) &&
-        !job_.job.splits().empty()) {
+        job_.job.has_plan() &&
+        (!pinned.has_sorted_range() ||
+         is_same_version(remove_change_time(pinned.version()), modified->second->version()))) {
       versions_[index] = modified->second->version();
     } else {
       changed_indexes_.insert(index);

@@ -447,8 +447,9 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   }
   const bool has_succeeded =
       cluster_.health.get_history(attempt.worker_index, policy_.kind).has_succeeded;
-  const bool is_input_at_fault =
-      failure.cause() == Failure::INPUT_CHANGED || failure.cause() == Failure::INPUT_MALFORMED;
+  const bool is_input_at_fault = failure.cause() == Failure::INPUT_CHANGED ||
+                                 failure.cause() == Failure::INPUT_MALFORMED ||
+                                 failure.cause() == Failure::INPUT_CORRUPT;
   if (!is_input_at_fault) {
     cluster_.health.record_failure(attempt.worker_index, policy_.kind, failure);
   }
@@ -470,7 +471,9 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
         failures.workers.size() >= kPolicy.max_failed_workers) {
       const bool may_be_host_fault =
           failure.cause() == Failure::OUTPUT_UNWRITABLE || policy_.kind == proto::DIGEST_TASK ||
-          policy_.kind == proto::VERIFY_TASK || policy_.kind == proto::BATCH_TASK;
+          policy_.kind == proto::VERIFY_TASK || policy_.kind == proto::BATCH_TASK ||
+          (failure.cause() == Failure::INPUT_UNREADABLE && policy_.kind != proto::MAP_TASK &&
+           policy_.kind != proto::SAMPLE_TASK);
       return !may_be_host_fault || !needs_attempt_on_other_host(task_index);
     }
   }

@@ -1,0 +1,14 @@
+// Finds the input files that are in the job's order already, and so need no map.
+#pragma once
+
+#include "input/input_selection.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+// Sets InputFile.sorted_range, and the exact size, of the range files of each whole output that
+// has block checksums and is sorted by the key of `format`. At fixed width, the output's key may
+// have further bytes. Text qualifies only without long rows.
+void describe_sorted_ranges(const proto::RecordFormat& format, InputSelection& selection);
+
+}  // namespace rangesort::input

@@ -1,0 +1,136 @@
+#include "partition/external_runs.h"
+
+#include "partition/identity_hash.h"
+#include "partition/splits.h"
+#include "sort/cut_message.h"
+
+namespace rangesort::partition {
+namespace {
+
+// Keeps the samples between the cuts, and the nearest one beyond each.
+void trim_samples(const proto::Interval& interval, proto::KeySamples& samples) {
+  const auto& keys = samples.keys();
+  const auto lower = std::lower_bound(keys.begin(), keys.end(), interval.lower().key());
+  const auto upper = interval.has_upper()
+                         ? std::upper_bound(keys.begin(), keys.end(), interval.upper().key())
+                         : keys.end();
+  const int end = std::min(static_cast<int>(upper - keys.begin()) + 1, keys.size());
+  proto::KeySamples trimmed;
+  for (int index = std::max(static_cast<int>(lower - keys.begin()) - 1, 0); index < end; ++index) {
+    trimmed.add_offsets(samples.offsets(index));
+    trimmed.add_keys(keys[index]);
+  }
+  samples = std::move(trimmed);
+}
+
+}  // namespace
+
+std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
+  const proto::PinnedInputs inputs(job);
+  std::vector<ExternalRun> runs;
+  std::string output_url;
+  uint64_t end_ordinal = 0;
+  visit_unplanned_files(job, [&](uint32_t index) {
+    const proto::InputFile& file = inputs.get_file(index);
+    if (!file.has_sorted_range()) return;
+    const proto::SortedRange& range = file.sorted_range();
+    if (runs.empty() || runs.back().end_file_index != index ||
+        file.sorted_output_url() != output_url || range.first_ordinal() != end_ordinal) {
+      runs.push_back({.first_file_index = index, .max_row_bytes = range.max_row_bytes()});
+      output_url = file.sorted_output_url();
+    }
+    end_ordinal = range.first_ordinal() + range.unit_count();
+    ExternalRun& run = runs.back();
+    run.end_file_index = index + 1;
+    run.name = IdentityHash(run.name)
+                   .add_bytes(file.url())
+                   .add_values({end_ordinal, file.checksum(), range.block_digest()})
+                   .get_hash();
+    run.unit_count += range.unit_count();
+    run.size_bytes += file.size_bytes();
+    run.record_count += range.record_count();
+    run.checksum += file.checksum();
+  });
+  return runs;
+}
+
+std::vector<ExternalRun> select_external_runs(const proto::JobRecord& job, uint64_t slot_bytes) {
+  std::vector<ExternalRun> runs = list_external_runs(job);
+  const proto::JobRequest& request = job.request();
+  const auto get_stream_bytes = [&](const ExternalRun& run) {
+    return get_min_stream_bytes(run.size_bytes, request.record_size(), run.max_row_bytes);
+  };
+  const auto get_buffer_bytes = [&](bool has_other_runs) {
+    const uint64_t memory_bytes = get_external_memory_bytes(slot_bytes, has_other_runs);
+    return memory_bytes - std::min(memory_bytes, get_external_workspace_bytes(memory_bytes));
+  };
+  uint64_t requested_count = request.range_count() > 0 ? request.range_count() : UINT32_MAX;
+  if (request.range_size_bytes() > 0) {
+    requested_count = std::min(requested_count, job.input_bytes() / request.range_size_bytes() + 1);
+  }
+  uint64_t stream_bytes = 0;
+  uint64_t size_bytes = 0;
+  uint64_t file_count = 0;
+  const auto add_run = [&](const ExternalRun& run) {
+    stream_bytes += get_stream_bytes(run);
+    size_bytes += run.size_bytes;
+    file_count += run.end_file_index - run.first_file_index;
+  };
+  const auto fits_reducer = [&](bool has_other_runs, size_t run_count) {
+    return stream_bytes <= get_buffer_bytes(has_other_runs) &&
+           std::max(run_count, file_count / requested_count) <= kMaxExternalFilesPerTask;
+  };
+  std::ranges::for_each(runs, add_run);
+  if (fits_reducer(!job.splits().empty() || sum_unplanned_bytes(job) > size_bytes, runs.size())) {
+    return runs;
+  }
+  std::ranges::stable_sort(runs, std::greater(), &ExternalRun::size_bytes);
+  stream_bytes = file_count = 0;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    add_run(runs[index]);
+    if (!fits_reducer(/*has_other_runs=*/true, index + 1)) runs.resize(index);
+  }
+  std::ranges::sort(runs, {}, &ExternalRun::first_file_index);
+  return runs;
+}
+
+uint64_t sum_unit_counts(std::span<const ExternalRun> runs) {
+  uint64_t sum = 0;
+  for (const ExternalRun& run : runs) sum += run.unit_count;
+  return sum;
+}
+
+ExternalFileIndex::ExternalFileIndex(const proto::JobRecord& job,
+                                     std::span<const ExternalRun> runs) {
+  const proto::PinnedInputs inputs(job);
+  runs_.reserve(runs.size());
+  for (const ExternalRun& run : runs) {
+    runs_.push_back({run.run_id, run.first_file_index, {}, proto::PinnedInputs(job)});
+    for (uint32_t index = run.first_file_index; index < run.end_file_index; ++index) {
+      const proto::SortedRange& range = inputs.get_file(index).sorted_range();
+      runs_.back().file_starts.push_back({range.first_key(), run.run_id, range.first_ordinal()});
+    }
+  }
+}
+
+void ExternalFileIndex::add_files(const proto::Interval& interval,
+                                  proto::ExternalInput& input) const {
+  const sort::Cut lower = sort::read_cut_message(interval.lower());
+  const sort::Cut upper = sort::read_cut_message(interval.upper());
+  for (const IndexedRun& run : runs_) {
+    proto::ExternalFiles& files = *input.add_runs();
+    files.set_run_id(run.run_id);
+    const std::vector<sort::Cut>& starts = run.file_starts;
+    auto start = std::ranges::upper_bound(starts, lower);
+    if (start != starts.begin()) --start;
+    for (; start != starts.end() && (!interval.has_upper() || *start < upper); ++start) {
+      const proto::InputFile& file =
+          run.inputs.get_file(run.first_file_index + (start - starts.begin()));
+      if (file.sorted_range().last_key() < lower.key) continue;
+      trim_samples(interval,
+                   *(*files.add_files() = file).mutable_sorted_range()->mutable_samples());
+    }
+  }
+}
+
+}  // namespace rangesort::partition

@@ -1,0 +1,146 @@
+#include "worker/search_task.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/fault_injection.h"
+#include "base/parallel.h"
+#include "partition/external_runs.h"
+#include "partition/identity_hash.h"
+#include "partition/query_evaluator.h"
+#include "worker/external_file.h"
+
+namespace rangesort::worker {
+namespace {
+
+// Covers 1 GiB of a file.
+constexpr uint64_t kCachedBlockCount = 4096;
+
+// Its ordinals start at the first of its files. The samples get their keys from read_samples.
+class SearchedFiles final : public partition::QueriedRun {
+ public:
+  SearchedFiles(const output::OutputFormat& format, const proto::ExternalFiles& files,
+                bool divides_rows, std::span<std::byte> memory, std::stop_token stop_token)
+      : format_(format),
+        files_(files.files()),
+        run_id_(files.run_id()),
+        first_ordinal_(get_range(0).first_ordinal()),
+        divides_rows_(divides_rows),
+        memory_(memory),
+        stop_token_(std::move(stop_token)),
+        samples_by_file_(files_.size()) {}
+
+  uint64_t get_record_count() const override { return get_file_end(files_.size() - 1); }
+
+  run::OrdinalSequence get_indexed_ordinals() const override {
+    return {partition::IdentityHash().add_values({run_id_}).get_hash() - first_ordinal_};
+  }
+
+  Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    // A file has the cuts after its first record, and not after the first of the next file.
+    std::vector<size_t> cut_starts;
+    for (const proto::InputFile& file : files_) {
+      const sort::Cut start = {file.sorted_range().first_key(), run_id_,
+                               file.sorted_range().first_ordinal()};
+      cut_starts.push_back(std::ranges::upper_bound(cuts, start) - cuts.begin());
+    }
+    cut_starts.push_back(cuts.size());
+    std::vector<uint64_t> ordinals(cuts.size());
+    RS_RETURN_IF_ERROR(search_files([&](int file_index, ExternalFileSearch& search) -> Status {
+      for (size_t index = cut_starts[file_index]; index < cut_starts[file_index + 1]; ++index) {
+        const sort::Cut& cut = cuts[index];
+        RS_ASSIGN_OR_RETURN(const output::RecordInterval offsets,
+                            search.locate_cut(cut, /*is_exact=*/true));
+        uint64_t ordinal = get_range(file_index).first_ordinal() + offsets.begin;
+        // A cut within a row is a sample of this run.
+        if (divides_rows_ && cut.run_id == run_id_ && cut.ordinal > 0) {
+          ordinal = std::min(ordinal, cut.ordinal);
+        }
+        ordinals[index] = ordinal - first_ordinal_;
+      }
+      return {};
+    }));
+    return ordinals;
+  }
+
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples) override {
+    for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
+      while (get_file_end(sampled_file_index_) <= ordinal) ++sampled_file_index_;
+      samples_by_file_[sampled_file_index_].push_back({&samples, samples.size()});
+      samples.push_back({"", run_id_, first_ordinal_ + ordinal});
+    }
+    return {};
+  }
+
+  Status read_samples() {
+    return search_files([&](int file_index, ExternalFileSearch& search) -> Status {
+      for (const auto& [samples, index] : samples_by_file_[file_index]) {
+        sort::Cut& sample = (*samples)[index];
+        RS_ASSIGN_OR_RETURN(
+            sample.key, search.read_key(sample.ordinal - get_range(file_index).first_ordinal()));
+      }
+      return {};
+    });
+  }
+
+ private:
+  struct PendingSample {
+    std::vector<sort::Cut>* samples;
+    size_t index;
+  };
+
+  const proto::SortedRange& get_range(int index) const { return files_[index].sorted_range(); }
+  uint64_t get_file_end(int index) const {
+    return get_range(index).first_ordinal() + get_range(index).unit_count() - first_ordinal_;
+  }
+
+  Status search_files(const std::function<Status(int, ExternalFileSearch&)>& search_file) const {
+    constexpr size_t kWorkspaceBytes = partition::kExternalWorkspaceBytes;
+    const size_t thread_count = std::min(memory_.size() / kWorkspaceBytes, kStorageConcurrency);
+    return run_in_parallel(files_.size(), thread_count, [&](size_t index, size_t thread_index) {
+      if (stop_token_.stop_requested()) return absl::CancelledError("the search was aborted");
+      const ExternalFile file(format_, files_[static_cast<int>(index)], run_id_, kCachedBlockCount);
+      ExternalFileSearch search(file,
+                                memory_.subspan(thread_index * kWorkspaceBytes, kWorkspaceBytes));
+      return search_file(static_cast<int>(index), search);
+    });
+  }
+
+  const output::OutputFormat& format_;
+  const google::protobuf::RepeatedPtrField<proto::InputFile>& files_;
+  const uint32_t run_id_;
+  const uint64_t first_ordinal_;
+  const bool divides_rows_;
+  const std::span<std::byte> memory_;
+  const std::stop_token stop_token_;
+  std::vector<std::vector<PendingSample>> samples_by_file_;
+  int sampled_file_index_ = 0;
+};
+
+}  // namespace
+
+Status execute_search_task(const proto::Query& query, TaskArena& arena, TaskContext& context,
+                           proto::TaskResult& result) {
+  RS_RETURN_IF_ERROR(inject_fault("search.start"));
+  const proto::ExternalInput& input = query.external_input();
+  RS_ASSIGN_OR_RETURN(const auto format, output::OutputFormat::parse(input.format()));
+  const uint32_t key_size =
+      format.is_text() ? sort::kVariableKeySize : format.get_layout().get_key_size();
+  RS_ASSIGN_OR_RETURN(auto evaluator, partition::QueryEvaluator::create(query, key_size));
+  RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease,
+                      arena.acquire_memory(context.get_memory().memory_bytes,
+                                           TaskArena::Priority::kHigh, context.get_stop_token()));
+  context.set_activity(Activity::kInputRead);
+  for (const proto::ExternalFiles& files : input.runs()) {
+    SearchedFiles run(format, files, format.is_text() && !query.counts_whole_rows(),
+                      lease->get_span(), context.get_stop_token());
+    RS_RETURN_IF_ERROR(evaluator.add_run(run));
+    RS_RETURN_IF_ERROR(run.read_samples());
+    RS_RETURN_IF_ERROR(context.set_progress(context.get_progress() + 1.0 / input.runs_size()));
+  }
+  evaluator.write_answer(result);
+  return {};
+}
+
+}  // namespace rangesort::worker
