@@ -51,7 +51,6 @@ namespace rangesort::sort {
 OrderChecker::OrderChecker(const RecordLayout& layout)
     : record_size_(layout.get_record_size()),
       vector_key_(VectorKey::create(layout)),
-      contiguous_key_(ContiguousKey::create(layout)),
       key_words_(make_key_words(layout, sizeof(uint64_t))) {}
 
 OrderedChecksum OrderChecker::compute_checksum(std::span<const std::byte> records) const {
@@ -63,10 +62,7 @@ size_t OrderChecker::find_inversion_offset(std::span<const std::byte> records) c
   if (vector_key_) return vector_key_->find_inversion_offset(records);
   for (size_t offset = record_size_; offset < records.size(); offset += record_size_) {
     const std::byte* const record = &records[offset];
-    if (contiguous_key_ ? contiguous_key_->has_smaller_key(record, record - record_size_)
-                        : has_smaller_key(key_words_, record, record - record_size_)) {
-      return offset;
-    }
+    if (has_smaller_key(key_words_, record, record - record_size_)) return offset;
   }
   return records.size();
 }

@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "sort/contiguous_key.h"
 #include "sort/key_words.h"
 #include "sort/vector_key.h"
 
@@ -45,7 +44,6 @@ class OrderChecker {
 
   uint32_t record_size_;
   std::optional<VectorKey> vector_key_;
-  std::optional<ContiguousKey> contiguous_key_;
   std::vector<KeyWord> key_words_;
 };
 

@@ -9,6 +9,9 @@ namespace rangesort::sort {
 
 // The sorter prefetches the record that is this many entries ahead.
 inline constexpr size_t kPrefetchDistance = 64;
+// So the gather has prefetched the records of a group up to this size. Of a larger one, a sample
+// predicts the varying bits, and writing the prefixes finds any that it missed.
+inline constexpr size_t kMaxGroupSampleCount = kPrefetchDistance;
 
 // Finds the record of a sort entry, whose low bits are its slice and its position there. Loops keep
 // a copy in registers; the compiler would reload a member after each store.

@@ -16,7 +16,9 @@ void expect_stable_order(const sort::RecordLayout& layout, const Bytes& records,
   Bytes workspace(records.size() / layout.get_record_size() * kSortBytesPerRecord);
   const Bytes expected = sort_with_stable_sort(layout, records);
   const std::span<const std::byte> slice = records;
-  for (const auto& vector_key : {sort::VectorKey::create(layout), {}}) {
+  for (const auto& vector_key : {sort::VectorKey::create_as<sort::PermutedKey>(layout),
+                                 sort::VectorKey::create_as<sort::ContiguousKey>(layout),
+                                 {}}) {
     const auto sorter = sort::make_slice_sorter(layout, {&slice, 1}, workspace, vector_key);
     EXPECT_TRUE(read_all_records(*sorter, layout.get_record_size(), random) == expected)
         << "key=" << layout.format_specification() << " record_size=" << layout.get_record_size()
@@ -31,6 +33,37 @@ TEST(RecordSorterTest, MatchesStableSort) {
     const sort::RecordLayout layout = make_random_layout(random);
     const size_t record_count = choose_record_count(layout, 10000, random);
     expect_stable_order(layout, make_random_records(layout, record_count, random), random);
+  }
+}
+
+TEST(ContiguousKeyTest, RefusesOtherLayouts) {
+  for (const auto& [key, record_size] :
+       {std::pair("0:33", 100), {"0:8", 31}, {"0:4,5:4", 100}, {"0:4:uint-le", 100}}) {
+    EXPECT_FALSE(sort::ContiguousKey::create(sort::RecordLayout::parse(key, record_size).value()))
+        << key;
+  }
+}
+
+TEST(ContiguousKeyTest, SortsAndComparesAsTheFieldsDo) {
+  if (!has_avx2()) GTEST_SKIP() << "the processor lacks AVX2";
+  constexpr size_t kRecordSize = 50;
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    Random random(seed);
+    const std::string specification = choose_value(
+        random,
+        {"0:1", "49:1:desc", "0:32", "18:32", "30:14", "3:20,23:8:int-be", "25:7:desc,32:18"});
+    SCOPED_TRACE(fmt::format("seed={} key={}", seed, specification));
+    const sort::RecordLayout layout = sort::RecordLayout::parse(specification, kRecordSize).value();
+    const std::optional<sort::ContiguousKey> key = sort::ContiguousKey::create(layout);
+    ASSERT_TRUE(key);
+    const Bytes records = make_random_records(layout, 2 + random() % 5000, random);
+    expect_stable_order(layout, records, random);
+    ASSERT_EQ(key->find_inversion_offset(sort_with_stable_sort(layout, records)), records.size());
+    for (size_t offset = 0; offset + kRecordSize < records.size(); offset += kRecordSize) {
+      const auto pair = std::span(records).subspan(offset, 2 * kRecordSize);
+      const bool is_inverted = compare_records(layout, &pair[kRecordSize], pair.data()) < 0;
+      ASSERT_EQ(key->find_inversion_offset(pair), is_inverted ? kRecordSize : pair.size());
+    }
   }
 }
 
@@ -65,8 +98,6 @@ TEST(RecordSorterTest, FindsOneDifferingBitAtEveryKeyPosition) {
 
 // The outlier is in a group of the second level, whose sample misses it.
 TEST(RecordSorterTest, FindsOneDifferingBitInALargeGroup) {
-  const sort::RecordLayout layout =
-      sort::RecordLayout::parse("3:8:desc,11:48,59:8:int-le", 70).value();
   Random random(1);
   for (size_t bit = 0; bit < size_t{64} * 8; ++bit) {
     SCOPED_TRACE(fmt::format("bit={}", bit));
@@ -77,7 +108,9 @@ TEST(RecordSorterTest, FindsOneDifferingBitInALargeGroup) {
       records[index * 70 + 69] = static_cast<std::byte>(index);
     }
     records[(1 + random() % 599) * 70 + 3 + bit / 8] ^= std::byte{1} << bit % 8;
-    expect_stable_order(layout, records, random);
+    for (const char* key : {"3:8:desc,11:48,59:8:int-le", "28:8:desc,36:24"}) {
+      expect_stable_order(sort::RecordLayout::parse(key, 70).value(), records, random);
+    }
   }
 }
 
@@ -85,7 +118,8 @@ TEST(EntrySortTest, AllImplementationsSortEveryCount) {
   constexpr int kIndexBitCount = 16;
   Random random(1);
   for (size_t count = 0; count < 50'000; count += count < 300 ? 1 : random() % count) {
-    for (const uint64_t mask : {UINT64_MAX, uint64_t{3} << 62, uint64_t{0xff} << kIndexBitCount}) {
+    for (const uint64_t mask :
+         {UINT64_MAX, UINT64_MAX >> 2, uint64_t{3} << 62, uint64_t{0xff} << kIndexBitCount}) {
       std::vector<uint64_t> entries(count);
       for (size_t index = 0; index < count; ++index) {
         entries[index] = (random() << kIndexBitCount & mask) | index;
@@ -97,8 +131,13 @@ TEST(EntrySortTest, AllImplementationsSortEveryCount) {
       sort::sort_entries(sorted, temporary.data(), kIndexBitCount);
       ASSERT_TRUE(sorted == expected) << "count=" << count;
       for (const auto& [is_supported, sort_entries] :
-           {std::pair(has_avx2(), &sort::sort_entries_with_avx2),
-            {has_avx512(), &sort::sort_entries_with_avx512}}) {
+           {std::pair(has_avx512(), &sort::sort_entries_with_avx512),
+            {has_avx2(), [](auto entries,
+                            auto*temporary) { sort::sort_entries_with_avx2(entries, temporary); }},
+            {has_avx2(), [](auto entries, auto*temporary) {
+               sort::sort_entries_with_avx2(entries, temporary,
+                                            entries.empty() ? 0 : std::ranges::max(entries));
+             }}}) {
         if (!is_supported) continue;
         sorted = entries;
         sort_entries(sorted, temporary.data());

@@ -1,62 +1,75 @@
-// The sorter's loops over records, and the order check, for keys that one AVX-512 load covers. A
-// byte permutation then gives the normalized key, or any 64 of its bits, whatever its fields are.
+// The sorter's loops over records, and the order check, for keys that one vector load covers.
 // Measurements: journal/vector-sort.md.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <variant>
 
-#include "sort/key_prefix.h"
-#include "sort/record_layout.h"
-#include "sort/record_locator.h"
+#include "sort/contiguous_key.h"
+#include "sort/permuted_key.h"
 
 namespace rangesort::sort {
 
 class VectorKey {
  public:
-  using Lanes = std::array<uint8_t, 64>;
+  // Initially of no bits. Only the member of the key's implementation is used.
+  struct BitSelection : PermutedKey::BitSelection, ContiguousKey::BitSelection {};
 
-  // For each bit of a prefix, the lane of the loaded bytes and the bit in it.
-  struct BitSelection {
-    Lanes source_lanes{};
-    Lanes source_bits{};
-    uint64_t inverted_bits = 0;
-  };
-
-  // Returns nothing without AVX-512, or if the key spans or has more than 64 bytes.
-  static std::optional<VectorKey> create(const RecordLayout& layout);
+  // Returns the fastest implementation that the key and the processor allow, if any.
+  static std::optional<VectorKey> create(const RecordLayout& layout) {
+    const std::optional<VectorKey> key = create_as<PermutedKey>(layout);
+    return key ? key : create_as<ContiguousKey>(layout);
+  }
+  template <typename Implementation>
+  static std::optional<VectorKey> create_as(const RecordLayout& layout) {
+    const std::optional<Implementation> key = Implementation::create(layout);
+    return key ? std::optional(VectorKey(*key)) : std::nullopt;
+  }
 
   // Selects the first `capacity_bits` of `varying_bits`, as select_prefix_bits does.
-  BitSelection select_bits(const WordMasks& varying_bits, int capacity_bits) const;
+  BitSelection select_bits(const WordMasks& varying_bits, int capacity_bits) const {
+    BitSelection selection;
+    std::visit(
+        [&]<typename Key>(const Key& key) {
+          static_cast<typename Key::BitSelection&>(selection) =
+              key.select_bits(varying_bits, capacity_bits);
+        },
+        key_);
+    return selection;
+  }
 
   // Writes the entries of `rows`, and adds the bits that differ from `reference_record` to
   // `varying_bits`. Returns whether any of them is new.
   bool write_entries(std::span<uint64_t> entries, SliceRows rows, const BitSelection& selection,
-                     const std::byte* reference_record, WordMasks& varying_bits) const;
+                     const std::byte* reference_record, WordMasks& varying_bits) const {
+    return std::visit(
+        [&](const auto& key) {
+          return key.write_entries(entries, rows, selection, reference_record, varying_bits);
+        },
+        key_);
+  }
 
   // Sorts `entries`, which are in index order, by new prefixes of the bits that vary among them.
   // Returns whether all such bits fit, so that equal prefixes are equal keys.
-  bool sort_group(std::span<uint64_t> entries, uint64_t* temporary, RecordLocator locator) const;
+  bool sort_group(std::span<uint64_t> entries, uint64_t* temporary, RecordLocator locator) const {
+    return std::visit([&](const auto& key) { return key.sort_group(entries, temporary, locator); },
+                      key_);
+  }
 
   // Returns the offset of the first record whose key is below its predecessor's, or else the size.
-  size_t find_inversion_offset(std::span<const std::byte> records) const;
+  size_t find_inversion_offset(std::span<const std::byte> records) const {
+    return std::visit([&](const auto& key) { return key.find_inversion_offset(records); }, key_);
+  }
 
  private:
-  struct Registers;
+  using Variant = std::variant<PermutedKey, ContiguousKey>;
 
-  VectorKey() = default;
+  explicit VectorKey(const Variant& key) : key_(key) {}
 
-  size_t record_size_ = 0;
-  size_t load_offset_ = 0;
-  uint64_t load_mask_ = 0;
-  // Byte i of the normalized key is in lane 63 - i. Masks of lanes then compare as the keys do, and
-  // word i of the key is the 64-bit lane 7 - i.
-  uint64_t key_lanes_ = 0;
-  Lanes source_lanes_{};
-  Lanes xor_masks_{};
+  Variant key_;
 };
 
 }  // namespace rangesort::sort

@@ -4,7 +4,7 @@
 //   Vector, kLaneCount
 //   load_entries(input), store_entries(output, vector)
 //   load_padded(input, count, vectors)       fills an array with entries, then the largest value
-//   store_sorted(vectors, output, count)     the inverse
+//   store_sorted(vectors, input, output, count)  the inverse
 //   order_lanes<kBit>(first, second)         `first` gets the minimum of each lane, or the maximum
 //                                            if the lane's index has kBit; `second` gets the other
 //   find_lanes_below(vector, pivot)          as a bit mask
@@ -18,6 +18,8 @@
 #include <cstdint>
 #include <span>
 #include <utility>
+
+#include "sort/vector_sort.h"
 
 namespace rangesort::sort {
 
@@ -54,19 +56,23 @@ constexpr auto list_partition_orders() {
   return orders;
 }
 
+inline constexpr size_t kMaxNetworkVectorCount = 16;
+
 template <typename Simd>
-class VectorQuicksort {
+class BitonicNetwork {
  public:
-  static void sort_entries(std::span<uint64_t> entries, uint64_t* temporary) {
-    if (entries.size() > kMaxNetworkCount && std::ranges::is_sorted(entries)) return;
-    sort_by_partitioning(entries.data(), temporary, entries.data(), entries.size(),
-                         2 * static_cast<int>(std::bit_width(entries.size())));
+  // Requires: the entries fit in kMaxNetworkVectorCount vectors.
+  RS_VECTOR_INLINE static void sort_entries(const uint64_t* input, uint64_t* output, size_t count) {
+    if (count > 8 * kLaneCount) return sort_by_network<16>(input, output, count);
+    if (count > 4 * kLaneCount) return sort_by_network<8>(input, output, count);
+    if (count > 2 * kLaneCount) return sort_by_network<4>(input, output, count);
+    if (count > kLaneCount) return sort_by_network<2>(input, output, count);
+    if (count > 0) sort_by_network<1>(input, output, count);
   }
 
  private:
   using Vector = typename Simd::Vector;
   static constexpr size_t kLaneCount = Simd::kLaneCount;
-  static constexpr size_t kMaxNetworkCount = 16 * kLaneCount;
   static constexpr std::make_index_sequence<kLaneCount> kLanes{};
 
   // Moves lane i to lane i ^ kMask.
@@ -180,8 +186,30 @@ class VectorQuicksort {
       transpose_vectors<kVectorCount / kGroupCount>(vectors + group * kLaneCount, sorted + group,
                                                     kGroupCount);
     }
-    Simd::store_sorted(sorted, output, count);
+    Simd::store_sorted(sorted, input, output, count);
   }
+};
+
+// `NarrowSimd` has the operations of a network for entries whose bits above kNarrowEntryBits are
+// equal.
+template <typename Simd, typename NarrowSimd = Simd>
+class VectorQuicksort {
+ public:
+  static void sort_entries(std::span<uint64_t> entries, uint64_t* temporary, uint64_t max_entry) {
+    if (entries.size() > kMaxNetworkCount && std::ranges::is_sorted(entries)) return;
+    sort_by_partitioning(entries.data(), temporary, entries.data(), entries.size(), {0, max_entry},
+                         2 * static_cast<int>(std::bit_width(entries.size())));
+  }
+
+ private:
+  using Vector = typename Simd::Vector;
+  static constexpr size_t kLaneCount = Simd::kLaneCount;
+  static constexpr size_t kMaxNetworkCount = kMaxNetworkVectorCount * kLaneCount;
+
+  struct Bounds {
+    uint64_t min_entry;
+    uint64_t max_entry;
+  };
 
   // Copies the entries below `pivot` to the start of `output`, and the others to its end. Returns
   // the count of the former. Each vector is stored whole at both ends of the gap between them.
@@ -212,25 +240,27 @@ class VectorQuicksort {
 
   // Sorts `input` into `output`, which is either `input` or `spare`. Both are overwritten.
   RS_VECTOR static void sort_by_partitioning(uint64_t* input, uint64_t* spare, uint64_t* output,
-                                             size_t count, int max_depth) {
+                                             size_t count, Bounds bounds, int max_depth) {
     for (; count > kMaxNetworkCount; --max_depth) {
       if (max_depth == 0) {
         if (output != input) std::copy_n(input, count, output);
         return std::sort(output, output + count);
       }
-      const size_t low_count = partition_entries(input, spare, count, choose_pivot(input, count));
+      const uint64_t pivot = choose_pivot(input, count);
+      const size_t low_count = partition_entries(input, spare, count, pivot);
       std::swap(input, spare);
-      sort_by_partitioning(input, spare, output, low_count, max_depth - 1);
+      sort_by_partitioning(input, spare, output, low_count, {bounds.min_entry, pivot},
+                           max_depth - 1);
+      bounds.min_entry = pivot;
       input += low_count;
       spare += low_count;
       output += low_count;
       count -= low_count;
     }
-    if (count > 8 * kLaneCount) return sort_by_network<16>(input, output, count);
-    if (count > 4 * kLaneCount) return sort_by_network<8>(input, output, count);
-    if (count > 2 * kLaneCount) return sort_by_network<4>(input, output, count);
-    if (count > kLaneCount) return sort_by_network<2>(input, output, count);
-    sort_by_network<1>(input, output, count);
+    if ((bounds.min_entry ^ bounds.max_entry) >> kNarrowEntryBits == 0) {
+      return BitonicNetwork<NarrowSimd>::sort_entries(input, output, count);
+    }
+    BitonicNetwork<Simd>::sort_entries(input, output, count);
   }
 };
 

@@ -45,8 +45,8 @@ struct Avx512 {
     }
   }
   template <size_t kVectorCount>
-  RS_AVX512_INLINE static void store_sorted(const Vector (&vectors)[kVectorCount], uint64_t* output,
-                                            size_t count) {
+  RS_AVX512_INLINE static void store_sorted(const Vector (&vectors)[kVectorCount], const uint64_t*,
+                                            uint64_t* output, size_t count) {
 #pragma GCC unroll 16
     for (size_t index = 0; index < kVectorCount; ++index) {
       _mm512_mask_storeu_epi64(output + index * kLaneCount,
@@ -79,7 +79,7 @@ struct Avx512 {
 }  // namespace
 
 void sort_entries_with_avx512(std::span<uint64_t> entries, uint64_t* temporary) {
-  VectorQuicksort<Avx512>::sort_entries(entries, temporary);
+  VectorQuicksort<Avx512>::sort_entries(entries, temporary, UINT64_MAX);
 }
 
 }  // namespace rangesort::sort

@@ -1,4 +1,4 @@
-#include "sort/vector_key.h"
+#include "sort/permuted_key.h"
 
 #include <algorithm>
 #include <bit>
@@ -10,9 +10,6 @@ namespace rangesort::sort {
 namespace {
 
 constexpr size_t kVectorBytes = 64;
-// The gather has prefetched the records of a group up to this size. Of a larger one, a sample
-// predicts the varying bits, and writing the prefixes finds any that it missed.
-constexpr size_t kMaxSampleCount = kPrefetchDistance;
 
 struct PrefixExtractor {
   __m512i source_lanes;
@@ -39,9 +36,9 @@ RS_AVX512_INLINE bool is_below(__m512i key, __m512i other_key) {
 
 }  // namespace
 
-// The members of a VectorKey, which a loop need not reload after its stores.
-struct VectorKey::Registers {
-  RS_AVX512_INLINE explicit Registers(const VectorKey& key)
+// The members of a PermutedKey, which a loop need not reload after its stores.
+struct PermutedKey::Registers {
+  RS_AVX512_INLINE explicit Registers(const PermutedKey& key)
       : source_lanes(load_vector(key.source_lanes_.data())),
         xor_masks(load_vector(key.xor_masks_.data())),
         load_offset(key.load_offset_),
@@ -97,14 +94,14 @@ struct VectorKey::Registers {
   uint64_t key_lanes;
 };
 
-std::optional<VectorKey> VectorKey::create(const RecordLayout& layout) {
+std::optional<PermutedKey> PermutedKey::create(const RecordLayout& layout) {
   const std::vector<KeyByte>& bytes = layout.get_key_bytes();
   const auto [first, last] = std::ranges::minmax(bytes, {}, &KeyByte::record_offset);
   if (!has_avx512() || bytes.size() > kVectorBytes ||
       last.record_offset >= first.record_offset + kVectorBytes) {
     return std::nullopt;
   }
-  VectorKey key;
+  PermutedKey key;
   key.record_size_ = layout.get_record_size();
   key.load_offset_ = first.record_offset;
   for (size_t index = 0; index < bytes.size(); ++index) {
@@ -117,8 +114,8 @@ std::optional<VectorKey> VectorKey::create(const RecordLayout& layout) {
   return key;
 }
 
-RS_AVX512 VectorKey::BitSelection VectorKey::select_bits(const WordMasks& varying_bits,
-                                                         int capacity_bits) const {
+RS_AVX512 PermutedKey::BitSelection PermutedKey::select_bits(const WordMasks& varying_bits,
+                                                             int capacity_bits) const {
   const PrefixExtractor extractor =
       Registers(*this).select_bits(load_vector(varying_bits.data()), capacity_bits);
   BitSelection selection{.inverted_bits = extractor.inverted_bits};
@@ -127,10 +124,10 @@ RS_AVX512 VectorKey::BitSelection VectorKey::select_bits(const WordMasks& varyin
   return selection;
 }
 
-RS_AVX512 bool VectorKey::write_entries(std::span<uint64_t> entries, SliceRows rows,
-                                        const BitSelection& selection,
-                                        const std::byte* reference_record,
-                                        WordMasks& varying_bits) const {
+RS_AVX512 bool PermutedKey::write_entries(std::span<uint64_t> entries, SliceRows rows,
+                                          const BitSelection& selection,
+                                          const std::byte* reference_record,
+                                          WordMasks& varying_bits) const {
   const Registers key(*this);
   const PrefixExtractor extractor = {load_vector(selection.source_lanes.data()),
                                      load_vector(selection.source_bits.data()),
@@ -148,13 +145,13 @@ RS_AVX512 bool VectorKey::write_entries(std::span<uint64_t> entries, SliceRows r
   return _mm512_cmpneq_epi64_mask(words, previous_words) != 0;
 }
 
-RS_AVX512 bool VectorKey::sort_group(std::span<uint64_t> entries, uint64_t* temporary,
-                                     RecordLocator locator) const {
+RS_AVX512 bool PermutedKey::sort_group(std::span<uint64_t> entries, uint64_t* temporary,
+                                       RecordLocator locator) const {
   const Registers key(*this);
   const int capacity_bits = std::countl_zero(locator.index_mask);
   const __m512i reference = key.load_bytes(locator.get_record(entries.back()));
   __m512i differences = _mm512_setzero_si512();
-  const size_t stride = (entries.size() - 1) / kMaxSampleCount + 1;
+  const size_t stride = (entries.size() - 1) / kMaxGroupSampleCount + 1;
   for (size_t index = 0; index < entries.size(); index += stride) {
     const __m512i bytes = key.load_bytes(locator.get_record(entries[index]));
     differences = add_differences(differences, bytes, reference);
@@ -179,7 +176,7 @@ RS_AVX512 bool VectorKey::sort_group(std::span<uint64_t> entries, uint64_t* temp
          capacity_bits;
 }
 
-RS_AVX512 size_t VectorKey::find_inversion_offset(std::span<const std::byte> records) const {
+RS_AVX512 size_t PermutedKey::find_inversion_offset(std::span<const std::byte> records) const {
   const Registers key(*this);
   __m512i previous = _mm512_setzero_si512();
   size_t offset = 0;
