@@ -1,5 +1,5 @@
 foreach(name codec_benchmark dataset_log_benchmark fetch_benchmark frame_benchmark overlap_benchmark rebalance_benchmark
-   scaling_benchmark sort_benchmark sweep_benchmark text_benchmark)
+   scaling_benchmark slice_benchmark sort_benchmark sweep_benchmark text_benchmark)
   add_executable(${name} ${name}.cc)
   target_link_libraries(${name} PRIVATE rangesort_fetch rangesort_tools)
 endforeach()
