@@ -34,7 +34,7 @@ class Dataset {
         distribution_(distribution),
         record_count_(kJobBytes / distribution.record_size) {
     const std::vector<proto::Task> tasks =
-         tools::plan_generate_tasks({"/", kJobBytes, std::string(distribution.name)}).value();
+        tools::plan_generate_tasks({"/", kJobBytes, std::string(distribution.name)}).value();
     for (const proto::Task& task : tasks) {
       const proto::GenerateTask& file = task.generate();
       files_.push_back({1, file.record_size(), record_count_, file.file_index(), file.file_count(),
@@ -74,7 +74,8 @@ class Dataset {
     std::vector<std::byte> sorted_records(records.size());
     std::vector<std::byte> workspace(count * kSortBytesPerRecord);
     distribution_.fill_records(file, file.file_first_record_index + offset, records);
-    RS_CHECK(sort::make_record_sorter(layout, records, workspace)->read_records(sorted_records).ok());
+    RS_CHECK(
+        sort::make_record_sorter(layout, records, workspace)->read_records(sorted_records).ok());
     return sorted_records;
   }
 
@@ -118,7 +119,9 @@ struct Totals {
 void write_runs(const Dataset& dataset, std::vector<sort::Cut> hints, const std::string& directory,
                 Holder& holder, Totals& totals) {
   const auto plan = std::make_shared<run::RunPlan>(dataset.layout, 1, std::move(hints));
-  //FLAGS
+  for (size_t index = 1; index <= plan->partition_cuts.size(); ++index) {
+    plan->is_inner_cut.push_back(index % kWindowsPerRange != 0);
+  }
   const AlignedBuffer staging = AlignedBuffer::allocate(8 * kMiB).value();
   for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
     const std::vector<std::byte> records = dataset.generate_run(run_id);
@@ -197,7 +200,8 @@ void print_rows(const tools::Distribution& distribution, const std::string& dire
     Totals totals;
     write_runs(dataset, dataset.sample_cuts(reads_file_starts), directory, holder, totals);
     fetch_ranges(cuts, distribution.record_size, holder, totals);
-    fmt::print("{:<16}{:<12}", distribution.name, reads_file_starts ? "file starts" : "all records");
+    fmt::print("{:<16}{:<12}", distribution.name,
+               reads_file_starts ? "file starts" : "all records");
     const auto count = static_cast<double>(totals.record_count);
     for (const uint64_t size_bytes : {totals.stored_bytes, totals.sent_bytes}) {
       fmt::print("{:>8.2f}", 100.0 * size_bytes / count / distribution.record_size);

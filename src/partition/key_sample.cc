@@ -193,18 +193,21 @@ proto::Partitioning KeySample::choose_partitioning() const {
   const size_t key_size = layout_.get_key_size();
   const std::string zero_key(key_size, '\0');
   const SortedSample sample(keys_.empty() ? zero_key : keys_, layout_, first_field_);
-  std::vector<sort::Cut> cuts;
+  std::vector<std::pair<sort::Cut, bool>> cuts;  // With is_inner_cut.
+  bool is_inner = false;
   // Adds the cuts around the records that share the first `size` bytes of a key.
   const auto add_edges = [&](size_t rank, size_t size) {
-    cuts.push_back(get_value_start(sample.get_key(rank), size));
-    if (auto end = get_value_end(sample.get_key(rank), size)) cuts.push_back(*std::move(end));
+    cuts.emplace_back(get_value_start(sample.get_key(rank), size), is_inner);
+    if (auto end = get_value_end(sample.get_key(rank), size))
+      cuts.emplace_back(*std::move(end), is_inner);
   };
   // With cuts at both ends of a repeated key, a position among its records divides only one run.
   const auto add_cut = [&](size_t rank) {
     if (rank > 0 && sample.get_key(rank - 1) == sample.get_key(rank)) add_edges(rank, key_size);
     const bool starts_value = sample.is_value_start(rank);
-    cuts.push_back(get_value_start(sample.get_key(rank),
-                                   starts_value ? sample.get_value_size(rank) : key_size));
+    cuts.emplace_back(get_value_start(sample.get_key(rank),
+                                      starts_value ? sample.get_value_size(rank) : key_size),
+                      is_inner);
     return starts_value;
   };
 
@@ -216,24 +219,30 @@ proto::Partitioning KeySample::choose_partitioning() const {
     const size_t start = ranks[range_index];
     const size_t end = ranks[range_index + 1];
     const auto partition_count = static_cast<size_t>((end - start) / partition_size + 0.9);
+    is_inner = true;
     for (size_t index = 1; index < partition_count; ++index) {
       add_cut(start + (end - start) * index / partition_count);
     }
+    is_inner = false;
     if (range_index + 1 == range_count) break;
     // The rebalancer needs the exact size of a value that a boundary divides.
     if (!add_cut(end)) add_edges(end, sample.get_value_size(end));
   }
 
   if (job_.request().has_text_format()) {
-    for (sort::Cut& cut : cuts) cut = remove_padding(std::move(cut));
+    for (auto& [cut, _] : cuts) cut = remove_padding(std::move(cut));
   }
   std::ranges::sort(cuts);
-  cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
+  const auto is_same_cut = [](const auto& left, const auto& right) {
+    return left.first == right.first;
+  };
+  cuts.erase(std::unique(cuts.begin(), cuts.end(), is_same_cut), cuts.end());
   const uint64_t hint_count =
       std::min(cuts.size(), get_max_cut_count(job_.plan().slot_bytes(), key_size));
   for (uint64_t index = 1; index <= hint_count; ++index) {
-    *partitioning.add_cuts() =
-        sort::make_cut_message(cuts[index * (cuts.size() + 1) / (hint_count + 1) - 1]);
+    const auto& [cut, is_inner_cut] = cuts[index * (cuts.size() + 1) / (hint_count + 1) - 1];
+    *partitioning.add_cuts() = sort::make_cut_message(cut);
+    partitioning.add_is_inner_cut(is_inner_cut);
   }
   return partitioning;
 }

@@ -31,6 +31,9 @@ class BlockEncoder {
   BlockHeader encode_records(std::span<const std::byte> records, const BlockAddress& address,
                              std::span<std::byte> output, uint16_t part_index = 0);
 
+  // Of the next block, unless that is a probe.
+  BlockCodec get_codec() const { return codec_; }
+
  private:
   // Returns the stored fraction with BlockCodec::kFast, after replacing an outdated plan.
   double probe_plan(std::span<const std::byte> records, std::span<std::byte> output);

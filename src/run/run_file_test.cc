@@ -69,6 +69,9 @@ class RunFileTest : public testing::Test {
       });
     records_ = sort_with_stable_sort(layout, records_);
     plan_->partition_cuts = make_key_cuts(cut_count);
+    for (size_t index = 0; index < plan_->partition_cuts.size(); ++index) {
+      plan_->is_inner_cut.push_back(index % 3 == 1);
+    }
     summary_ = write_file(codec, record_count).value();
   }
 
@@ -178,6 +181,50 @@ TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
   }
 }
 
+TEST_F(RunFileTest, ColumnBlocksCrossInnerCutsIfARangeIsOneBatch) {
+  constexpr size_t kRecordCount = 20'000;
+  const sort::RecordLayout layout = sort::RecordLayout::parse("0:2", 100).value();
+  records_.assign(kRecordCount * 100, std::byte{});
+  for (size_t index = 0; index < kRecordCount; ++index) {
+    records_[index * 100] = static_cast<std::byte>(index >> 8);
+    records_[index * 100 + 1] = static_cast<std::byte>(index);
+    for (size_t offset = 8; offset < 16; ++offset) {
+      records_[index * 100 + offset] = static_cast<std::byte>(random_());
+    }
+  }
+  for (const auto& [windows_per_range, codec, expects_crossing] :
+       {std::tuple(4, run::BlockCodec::kFast, true),
+        {20, run::BlockCodec::kFast, false},
+        {4, run::BlockCodec::kNone, false}}) {
+    SCOPED_TRACE(fmt::format("windows_per_range={} codec={}", windows_per_range, int(codec)));
+    plan_ = std::make_shared<run::RunPlan>(run::RunPlan{layout, random_(), {}});
+    for (size_t ordinal = 100; ordinal < kRecordCount; ordinal += 100) {
+      plan_->partition_cuts.push_back({layout.get_normalized_key(&records_[ordinal * 100])});
+      plan_->is_inner_cut.push_back(ordinal / 100 % windows_per_range != 0);
+    }
+    summary_ = write_file(codec, kRecordCount).value();
+    const auto reader = open_run().value();
+    // The codec is unknown until the first block has been written.
+    for (size_t index = 1; index < plan_->partition_cuts.size(); ++index) {
+      const sort::Cut& cut = plan_->partition_cuts[index];
+      const run::RunPosition position = reader->locate_cut(cut, workspace_).value();
+      ASSERT_EQ(position.ordinal, 100 * (index + 1));
+      ASSERT_EQ(position.block_begin != position.block_end,
+                expects_crossing && plan_->is_inner_cut[index]);
+      const run::FileRange blocks = reader->find_cut_blocks(cut, workspace_).value();
+      ASSERT_EQ(blocks.begin_offset, position.block_begin.file_offset);
+      ASSERT_EQ(blocks.end_offset, position.block_end.file_offset);
+    }
+    for (size_t ordinal = 1; ordinal < kRecordCount; ordinal += 333) {
+      const sort::Cut cut = {layout.get_normalized_key(&records_[ordinal * 100])};
+      const run::RunPosition position = reader->locate_cut(cut, workspace_).value();
+      const auto tail = run::get_run_slice(position, reader->get_end_position());
+      ASSERT_TRUE(std::ranges::equal(transfer_slice(*reader, tail),
+                                     std::span(records_).subspan(ordinal * 100)));
+    }
+  }
+}
+
 TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
@@ -206,7 +253,8 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
     positions.push_back(reader->get_end_position());
     Bytes transferred;
     run::RunPosition lower = reader->get_begin_position();
-    for (const run::RunPosition& upper : positions) {
+    for (const run::RunPosition& position : positions) {
+      const run::RunPosition upper = reader->resolve_position(position).value();
       const Bytes records = transfer_slice(*reader, run::get_run_slice(lower, upper));
       transferred.insert(transferred.end(), records.begin(), records.end());
       EXPECT_TRUE(reader->verify_blocks(lower, upper, workspace_).ok());

@@ -1,10 +1,10 @@
 // The stored layout of a run file: blocks, index pages, key index, annotation, footer.
 // Integers are little-endian. A file that fails a check or has another version counts as lost.
 //
-// Blocks (block_codec.h) never cross a partition cut. A reader uses the index entries of the cuts
-// only if `cuts_hash` is that of the job's current cuts. The annotation is a proto::StoredRun and
-// its checksum. In the last run of a split it holds the map's whole result, so that a coordinator
-// can adopt a split whose result it never received.
+// Blocks (block_codec.h) end at partition cuts, except at those that the writer found not worth it.
+// A reader uses the index entries of the cuts only if `cuts_hash` is that of the job's current
+// cuts. The annotation is a proto::StoredRun and its checksum. In the last run of a split it holds
+// the map's whole result, so that a coordinator can adopt a split whose result it never received.
 //
 // A partial copy (OmittedRecords) has another magic number, and a PartialCopyHeader and its min_key
 // at the start of the annotation.
@@ -35,6 +35,9 @@ inline constexpr size_t kEntriesPerIndexPage = 64;
 
 // The start of a block, or the end of the last block.
 struct BlockBoundary {
+  // The file_offset in the index entry of a cut at which no block had to end.
+  static constexpr uint64_t kUnknownOffset = UINT64_MAX;
+
   uint64_t ordinal = 0;
   uint64_t file_offset = 0;
 

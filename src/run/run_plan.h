@@ -14,6 +14,8 @@ struct RunPlan {
   sort::RecordFormat format;
   uint64_t cuts_hash = 0;                 // Identifies partition_cuts.
   std::vector<sort::Cut> partition_cuts;  // Increasing, and at one position whatever a run's id.
+  // By cut, or empty: whether it is expected between two windows of one range.
+  std::vector<bool> is_inner_cut;
 };
 
 // What a partial copy lacks of its run: some or all of the records whose normalized keys are below

@@ -255,7 +255,9 @@ Result<BlockBoundary> RunReader::read_index_entry(uint64_t entry_index) const {
   RS_RETURN_IF_ERROR(
       read_bytes(footer_.index_offset + page_index * sizeof page, get_object_bytes(page)));
   const auto is_beyond_end = [&](const BlockBoundary& boundary) {
-    return boundary.ordinal > end_.ordinal || boundary.file_offset > end_.file_offset;
+    return boundary.file_offset == BlockBoundary::kUnknownOffset
+               ? boundary.ordinal >= end_.ordinal
+               : boundary.ordinal > end_.ordinal || boundary.file_offset > end_.file_offset;
   };
   if (page.checksum != compute_page_checksum(page, page_index, footer_) ||
       std::ranges::any_of(page.entries, is_beyond_end)) {
@@ -281,6 +283,12 @@ Result<RunPosition> RunReader::find_block(uint64_t ordinal) const {
     }
   }
   return position;
+}
+
+Result<RunPosition> RunReader::resolve_position(const RunPosition& position) const {
+  if (position.block_begin.file_offset != BlockBoundary::kUnknownOffset) return position;
+  RS_ASSIGN_OR_RETURN(const RunPosition block, find_block(position.ordinal));
+  return block.block_begin.ordinal == position.ordinal ? make_position(block.block_begin) : block;
 }
 
 // Reads no byte after `end_offset`. The block uses `workspace` for as long as it is read.
@@ -371,14 +379,19 @@ Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& run_cut,
                              : converted.emplace(convert_to_copy_ordinals(run_cut));
   RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
   if (!position) return estimate_cut_blocks(cut, workspace);
-  return FileRange{position->block_begin.file_offset, position->block_end.file_offset};
+  return find_position_blocks(*position);
+}
+
+Result<FileRange> RunReader::find_position_blocks(const RunPosition& position) const {
+  RS_ASSIGN_OR_RETURN(const RunPosition resolved, resolve_position(position));
+  return FileRange{resolved.block_begin.file_offset, resolved.block_end.file_offset};
 }
 
 Result<FileRange> RunReader::estimate_cut_blocks(const sort::Cut& cut,
                                                  std::span<std::byte> workspace) const {
   RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(find_partition(cut)));
   const auto& [begin, end] = bounds;
-  if (begin.ordinal >= end.ordinal) return FileRange{begin.file_offset, begin.file_offset};
+  if (begin.ordinal >= end.ordinal) return find_position_blocks(make_position(begin));
   RS_ASSIGN_OR_RETURN(const uint64_t ordinal, estimate_ordinal(cut, begin, end, workspace));
   const uint64_t stride = get_indexed_ordinals().stride;
   RS_ASSIGN_OR_RETURN(const RunPosition first,
@@ -391,7 +404,7 @@ Result<FileRange> RunReader::estimate_cut_blocks(const sort::Cut& cut,
 Result<RunPosition> RunReader::locate_cut(const sort::Cut& cut,
                                           std::span<std::byte> workspace) const {
   RS_ASSIGN_OR_RETURN(const auto positions, locate_cuts({&cut, 1}, workspace, CutDensity::kSparse));
-  return positions.front();
+  return resolve_position(positions.front());
 }
 
 Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cut> cuts,

@@ -102,9 +102,12 @@ class RunReader {
   Result<FileRange> find_cut_blocks(const sort::Cut& run_cut, std::span<std::byte> workspace) const;
 
   // As locate_cut for each of the increasing `cuts`, at a total cost of about one pass at most.
+  // Only the ordinal of a result is valid before resolve_position.
   Result<std::vector<RunPosition>> locate_cuts(std::span<const sort::Cut> cuts,
                                                std::span<std::byte> workspace,
                                                CutDensity density = CutDensity::kDense) const;
+
+  Result<RunPosition> resolve_position(const RunPosition& position) const;
 
   // Encodes the records of `edge` as one block in `output`, which holds kMaxBlockBytes, and returns
   // the size of that block.
@@ -147,6 +150,7 @@ class RunReader {
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;
+  Result<FileRange> find_position_blocks(const RunPosition& position) const;
   Result<OpenBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
                                std::span<std::byte> workspace) const;
   Result<OpenBlock> read_indexed_block(uint64_t ordinal, std::span<std::byte> workspace) const;

@@ -133,16 +133,29 @@ class RunWriter {
 
   // Writes the records on the left of the last cut that lies in `records`, and removes them.
   Status write_complete_partitions(std::span<std::byte>& records) {
+    const size_t record_size = plan_.format.get_unit_size();
     while (cut_index_ < plan_.partition_cuts.size()) {
-      const size_t left_bytes =
-          plan_.format.get_layout().get_record_size() *
+      const size_t left_count =
           sort::count_records_left_of_cut(plan_.format.get_layout(), records, /*run_id=*/0,
                                           end_.ordinal, plan_.partition_cuts[cut_index_]);
-      if (left_bytes == records.size()) break;
-      RS_RETURN_IF_ERROR(write_records(take_prefix(records, left_bytes)));
+      if (left_count * record_size == records.size()) break;
+      if (left_count > 0 && may_block_cross_cut()) {
+        index_[cut_index_++] = {end_.ordinal + left_count, BlockBoundary::kUnknownOffset};
+        continue;
+      }
+      RS_RETURN_IF_ERROR(write_records(take_prefix(records, left_count * record_size)));
       index_[cut_index_++] = end_;
     }
     return absl::OkStatus();
+  }
+
+  // Each block of columns has its own dictionaries, so one for a range is smaller than one for each
+  // window. Measurements: journal/reduce-on-vms.md.
+  bool may_block_cross_cut() const {
+    // Unless a range's blocks fit in the memory of one window, it takes several requests.
+    return encoder_.get_codec() == BlockCodec::kFast && cut_index_ < plan_.is_inner_cut.size() &&
+           plan_.is_inner_cut[cut_index_] &&
+           end_.file_offset * windows_per_range_ <= end_.ordinal * plan_.format.get_unit_size();
   }
 
   Status write_records(std::span<const std::byte> records) {
@@ -252,6 +265,8 @@ class RunWriter {
   const RunPlan& plan_;
   const RunWriteOptions& options_;
   const std::string annotation_ = encode_annotation(options_);
+  const uint64_t windows_per_range_ =
+      (plan_.is_inner_cut.size() + 1) / (std::ranges::count(plan_.is_inner_cut, false) + 1);
   BlockEncoder encoder_;
   std::span<BlockBoundary> index_;
   std::vector<BlockBoundary> heap_index_;

@@ -33,7 +33,8 @@ RS_AVX2_INLINE uint64_t extract_prefix(const void* bytes, const BitSelection& se
   uint64_t prefix = selection.inverted_bits;
 #pragma GCC unroll 4
   for (size_t word = 0; word < kWordCount; ++word) {
-    const uint64_t value = KeyWord::load_big_endian(static_cast<const std::byte*>(bytes) + 8 * word);
+    const uint64_t value =
+        KeyWord::load_big_endian(static_cast<const std::byte*>(bytes) + 8 * word);
     prefix ^= _pext_u64(value, selection.masks[word]) << selection.shifts[word];
   }
   return prefix;
@@ -123,8 +124,9 @@ RS_AVX2 bool ContiguousKey::sort_group(std::span<uint64_t> entries, uint64_t* te
   int free_bits = 0;
   for (std::optional<BitSelection> written;;) {
     free_bits = kNarrowEntryBits - static_cast<int>(std::bit_width(locator.index_mask));
-    const BitSelection selection = select_loaded_bits(
-        differences & load_bytes(key_masks_.data()), xor_masks_.data(), kNarrowEntryBits, free_bits);
+    const BitSelection selection =
+        select_loaded_bits(differences & load_bytes(key_masks_.data()), xor_masks_.data(),
+                           kNarrowEntryBits, free_bits);
     if (stride == 1) {
       for (uint64_t& entry : entries) {
         entry = extract_prefix(locator.get_record(entry) + load_offset, selection) |

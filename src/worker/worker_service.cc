@@ -357,8 +357,12 @@ Status WorkerService::apply_context(const proto::JobContext& context) {
   }
   const uint64_t cuts_hash = hash_cuts(context.partitioning());
   if (!plan_ || plan_->cuts_hash != cuts_hash) {
-    plan_ = std::make_shared<const run::RunPlan>(run::RunPlan{
-        run_set_->get_format(), cuts_hash, sort::read_cut_messages(context.partitioning().cuts())});
+    const auto& is_inner_cut = context.partitioning().is_inner_cut();
+    plan_ = std::make_shared<const run::RunPlan>(
+        run::RunPlan{run_set_->get_format(),
+                     cuts_hash,
+                     sort::read_cut_messages(context.partitioning().cuts()),
+                     {is_inner_cut.begin(), is_inner_cut.end()}});
   }
   excess_cut_bytes_ =
       std::max(partition::get_cut_memory_bytes(plan_->partition_cuts.size(),
