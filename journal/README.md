@@ -40,6 +40,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [vector-sort](vector-sort.md): sort, merge and record hashes with AVX2 and AVX-512.
 - [read-back](read-back.md): hashing the stored bytes, and reading beside the last reduces.
 - [reduce-cost](reduce-cost.md): 16,000 slices, zstd's parameters, and the cost of a slice.
+- [reduce-on-vms](reduce-on-vms.md): a profile of the reduce phase on VMs, and cheaper slices.
 - [variable-length-records](variable-length-records.md): records of variable length.
 - [block-compression](block-compression.md): the codecs of run blocks.
 - [field-codec](field-codec.md): runs and column frames by learned fields.
