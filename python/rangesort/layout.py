@@ -6,6 +6,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+CHANGE_BYTES = len("insert")
+
 FieldValue = bytes | str | int
 # The value of the first key field, or the values of the leading key fields.
 Key = FieldValue | tuple[FieldValue, ...]
@@ -17,6 +19,7 @@ class Field:
     offset: int
     length: int
     type: str  # As in a key's specification.
+    is_descending: bool = False
 
     @property
     def is_integer(self) -> bool:
@@ -47,7 +50,28 @@ def format_key(fields: Sequence[Field], key: Key) -> str:
     return ",".join(field.format_value(value) for field, value in zip(fields, values))
 
 
+def make_change_name(names: Sequence[str]) -> str:
+    """Returns the name of the column with `insert` or `delete`, which is none of `names`."""
+    name = "_change"
+    while name in names:
+        name += "_"
+    return name
+
+
+def add_change_field(fields: Sequence[Field], record_size: int) -> list[Field]:
+    """Appends the field that `read --mark-changes` writes after each record."""
+    name = make_change_name([field.name for field in fields])
+    return [*fields, Field(name, record_size, CHANGE_BYTES, "text")]
+
+
 def make_record_dtype(fields: Sequence[Field], formats: Sequence[str],
                       record_size: int) -> np.dtype:
     return np.dtype({"names": [field.name for field in fields], "formats": list(formats),
                      "offsets": [field.offset for field in fields], "itemsize": record_size})
+
+
+def add_change_format(dtype: np.dtype) -> np.dtype:
+    """As add_change_field. A type without fields becomes the field `record`."""
+    fields = {name: field[:2] for name, field in (dtype.fields or {"record": (dtype, 0)}).items()}
+    change = (np.dtype(f"S{CHANGE_BYTES}"), dtype.itemsize)
+    return np.dtype({**fields, make_change_name(list(fields)): change})  # type: ignore[arg-type]

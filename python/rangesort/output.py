@@ -1,16 +1,20 @@
 """The public reader of one version of a dataset, of a sorted output, or of the merge of several."""
 
+import codecs
+import dataclasses
+import functools
 import itertools
 import operator
 import os
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 import numpy.typing
 
-from rangesort.layout import Field, Key as FixedKey, format_key, make_record_dtype
+from rangesort.layout import (CHANGE_BYTES, Field, Key as FixedKey, add_change_field,
+                              add_change_format, format_key, make_record_dtype)
 from rangesort.manifest import Manifest, convert_manifest, decode_text
 from rangesort.process import DataLossError, ReadProcess
 from rangesort.text import TextKey as Key, convert_text_format
@@ -18,11 +22,13 @@ from rangesort.text import TextKey as Key, convert_text_format
 if TYPE_CHECKING:
     import pyarrow
 
+    from rangesort.key_filter import KeyColumn
     from rangesort.table import Table
 
 MAX_ARRAY_BYTES = 8 * 2**20
 
 Url = str | os.PathLike[str]
+Version = int | str  # A number or a tag.
 
 
 class OutputWarning(UserWarning):
@@ -36,13 +42,25 @@ class _FoundUrl(str):
     is_shardable: bool  # False if another process may find another version.
 
 
+@dataclasses.dataclass(frozen=True)
+class _Selection:
+    from_key: Key | None = None
+    to_key: Key | None = None
+    prefix: Key | None = None
+    key: Key | None = None
+    key_list: Iterable[Key] | None = None
+    shard: tuple[int, int] | None = None
+    changes: str | None = None
+
+
 def find_outputs(glob: Url, *, partition: str | None = None,
-                 as_of: int | str | None = None) -> list[str]:
+                 as_of: Version | None = None) -> list[str]:
     """Returns the URLs of the outputs that a glob or a dataset's root selects, in merge order.
 
     Issues OutputWarning for an output that is left out. Raises FileNotFoundError if none matches.
     """
-    events = _list_outputs(["--match-only", *_format_dataset_options(partition, as_of)], [glob])
+    events = _list_outputs(["--match-only", *_format_options(partition=partition, as_of=as_of)],
+                           [glob])
     urls = []
     for match in events["outputs"]:
         urls.append(url := _FoundUrl(decode_text(match["url"])))
@@ -58,17 +76,28 @@ class SortedOutput:
     Every read returns the outputs and the dataset version that were selected here. Other processes
     may select others, so a shard of a dataset or of a glob needs `as_of`, or a SortedOutput of the
     same `pinned_urls`. docs/billing.md lists the exceptions and the warnings.
+
+    With `since`, the reads return only the records that were inserted or deleted after that
+    version. They then take `changes`, "insert" or "delete", or return the column `_change`.
     """
 
     def __init__(self, url: Url, *more_urls: Url, duplicate_files: str = "refuse",
-                 partition: str | None = None, as_of: int | str | None = None,
-                 memory: int | str | None = None) -> None:
+                 partition: str | None = None, as_of: Version | None = None,
+                 since: Version | None = None, shard_version: Version | None = None,
+                 strict: bool = False, memory: int | str | None = None) -> None:
         if duplicate_files not in ("refuse", "keep"):
             raise ValueError(f'duplicate_files={duplicate_files!r} is not "refuse" or "keep"')
-        self._memory_options = [] if memory is None else [f"--memory={memory}"]
-        events = _list_outputs([f"--duplicate-files={duplicate_files}", *self._memory_options,
-                                *_format_dataset_options(partition, as_of)], [url, *more_urls])
+        events = _list_outputs(_format_options(duplicate_files=duplicate_files, memory=memory,
+                                               partition=partition, as_of=as_of, since=since),
+                               [url, *more_urls], strict)
         self._pinned_urls = [decode_text(output["pinned_url"]) for output in events["outputs"]]
+        self.since: int | None = events.get("since_version")
+        self._options = _format_options(memory=memory, since=self.since)
+        # Pinned URLs do not name the outputs of another version.
+        self._shard_arguments = None if shard_version is None else (
+            _format_options(partition=partition, as_of=events["version"],
+                            shard_version=shard_version),
+            [_make_absolute(item) for item in (url, *more_urls)])
         self.url = os.fsdecode(url).partition("#job_id=")[0]
         self.manifests = tuple(convert_manifest(output["manifest"]) for output in events["outputs"])
         # None unless the outputs are of exactly one dataset.
@@ -106,35 +135,41 @@ class SortedOutput:
 
     def read_records(self, *, from_key: Key | None = None, to_key: Key | None = None,
                      prefix: Key | None = None, key: Key | None = None,
-                     shard: tuple[int, int] | None = None) -> Iterator[bytes]:
+                     key_list: Iterable[Key] | None = None, shard: tuple[int, int] | None = None,
+                     changes: str | None = None) -> Iterator[bytes]:
         """Yields, in order, the records that meet all given conditions.
 
         `from_key` is inclusive and `to_key` exclusive. `key` equals the leading key fields. A short
         value matches that value padded with spaces or NUL bytes; the last one is a prefix instead,
-        except in `key`. `shard` is (index, count): one of `count` consecutive parts of the selected
-        records, which never divide a value of the first key field. Raises DataLossError at once if
-        a needed file is missing or has the wrong size, and instead of yielding a record of a
-        corrupt block.
+        except in `key` and `key_list`, which has any number of such keys. `shard` is (index,
+        count): one of `count` consecutive parts of the selected records, which never divide a
+        value of the first key field. Raises DataLossError at once if a needed file is missing or
+        has the wrong size, and instead of yielding a record of a corrupt block.
 
         A text record has its terminator, and the header is no record. Its key values are compared
         by type, and only `prefix` takes the start of a text. None in a tuple is null.
         """
+        if self.since is not None and changes is None:
+            raise ValueError(f'records since={self.since} need changes="insert" or "delete": for '
+                             "both kinds, use read_batches or read_arrays")
         if self._text:
             _, chunks = self._start_read(
-                self._format_selection(from_key, to_key, prefix, key, shard))
+                _Selection(from_key, to_key, prefix, key, key_list, shard, changes))
             return itertools.chain.from_iterable(self._text.split_records(chunks))
         arrays = self.read_arrays(from_key=from_key, to_key=to_key, prefix=prefix, key=key,
-                                  shard=shard, dtype=f"V{self._record_size}")
+                                  key_list=key_list, shard=shard, changes=changes,
+                                  dtype=f"V{self._record_size}")
         return itertools.chain.from_iterable(array.tolist() for array in arrays)
 
     def read_arrays(self, *, from_key: Key | None = None, to_key: Key | None = None,
                     prefix: Key | None = None, key: Key | None = None,
-                    shard: tuple[int, int] | None = None,
+                    key_list: Iterable[Key] | None = None, shard: tuple[int, int] | None = None,
+                    changes: str | None = None,
                     dtype: numpy.typing.DTypeLike = None) -> Iterator[np.ndarray]:
         """Yields the records of read_records() as nonempty, read-only arrays of at most 8 MiB.
 
         `dtype` describes one record; the default has the key fields. A value of the first key field
-        may continue in the next array.
+        may continue in the next array. Changes of both kinds get the further field `_change`.
         """
         if self._text:
             raise ValueError(f"records of format={self._text.name} have no fixed width: use "
@@ -144,13 +179,17 @@ class SortedOutput:
         if record_dtype.itemsize != self._record_size:
             raise ValueError(f"dtype has itemsize={record_dtype.itemsize}, not "
                              f"record_size={self._record_size}")
-        _, chunks = self._start_read(self._format_selection(from_key, to_key, prefix, key, shard))
+        marks_changes = self.since is not None and changes is None
+        if marks_changes:
+            record_dtype = add_change_format(record_dtype)
+        _, chunks = self._start_read(
+            _Selection(from_key, to_key, prefix, key, key_list, shard, changes), (), marks_changes)
         return (np.frombuffer(chunk, record_dtype) for chunk in chunks)
 
     def read_batches(self, *, from_key: Key | None = None, to_key: Key | None = None,
                      prefix: Key | None = None, key: Key | None = None,
-                     shard: tuple[int, int] | None = None,
-                     columns: str | None = None,
+                     key_list: Iterable[Key] | None = None, shard: tuple[int, int] | None = None,
+                     changes: str | None = None, columns: str | None = None,
                      column_types: "Mapping[str, pyarrow.DataType] | None" = None
                      ) -> "pyarrow.RecordBatchReader":
         """Returns the records of read_records() as a table of the key fields and the columns.
@@ -165,56 +204,110 @@ class SortedOutput:
         from rangesort.arrow import make_batch_reader
         from rangesort.text_arrow import make_text_reader
 
-        options = self._format_selection(from_key, to_key, prefix, key, shard)
+        selection = _Selection(from_key, to_key, prefix, key, key_list, shard, changes)
+        has_changes = self.since is not None
         if self._text:
             if columns is not None:
                 raise ValueError(f"columns does not apply to format={self._text.name}")
-            _, chunks = self._start_read(options)
-            return make_text_reader(self._text, column_types, self._text.split_records(chunks))
+            _, chunks = self._start_read(selection, (), has_changes)
+            return make_text_reader(self._text, column_types, chunks, has_changes)
         if column_types is not None:
             raise ValueError("column_types does not apply to records of fixed width: use columns")
-        if columns != "":
-            options += ["--report-table", *([] if columns is None else [f"--columns={columns}"])]
-        events, chunks = self._start_read(options)
-        fields = [Field(**field) for field in events.get("table_fields", events["key_fields"])]
-        return make_batch_reader(fields, self._record_size, chunks)
+        fields, chunks = self._start_table_read(selection, columns)
+        if has_changes:
+            fields = add_change_field(fields, self._record_size)
+        return make_batch_reader(fields, self._record_size + CHANGE_BYTES * has_changes, chunks)
 
     def open_table(self, *, from_key: Key | None = None, to_key: Key | None = None,
                    prefix: Key | None = None, key: Key | None = None,
-                   shard: tuple[int, int] | None = None, columns: str | None = None,
+                   key_list: Iterable[Key] | None = None, shard: tuple[int, int] | None = None,
+                   changes: str | None = None, columns: str | None = None,
                    column_types: "Mapping[str, pyarrow.DataType] | None" = None) -> "Table":
-        """Returns the table of read_batches() for a query engine, which may scan it repeatedly."""
+        """Returns the table of read_batches() for a query engine, which may scan it repeatedly.
+
+        A scan seeks to the values of the first key field that its filter allows.
+        """
         from rangesort.table import Table  # The optional dependency `arrow`.
 
-        return Table(lambda: self.read_batches(from_key=from_key, to_key=to_key, prefix=prefix,
-                                               key=key, shard=shard, columns=columns,
-                                               column_types=column_types))
+        keys = None if key_list is None else _list_keys(key_list)
+        # A seek replaces no condition, and bounds would move those of a shard.
+        has_bounds = any(value is not None for value in (from_key, to_key, shard))
 
-    def _format_selection(self, from_key: Key | None, to_key: Key | None, prefix: Key | None,
-                          key: Key | None, shard: tuple[int, int] | None) -> list[str]:
-        keys = {"from": from_key, "to": to_key, "prefix": prefix, "key": key}
-        options = [f"--{name}={self._format_key(value)}"
-                   for name, value in keys.items() if value is not None]
-        if shard is not None:
-            index, count = map(operator.index, shard)
+        @functools.cache
+        def find_column(schema: "pyarrow.Schema") -> "KeyColumn | None":
+            from rangesort.key_filter import find_fixed_column, find_text_column
+
+            if self._text:
+                return find_text_column(self._text, schema)
+            fields, _ = self._start_table_read(_Selection(key_list=[]), columns)
+            return find_fixed_column(self._key_fields[0], fields[0])
+
+        def find_seek(expression: Any, schema: "pyarrow.Schema") -> dict[str, Any]:
+            from rangesort.key_filter import find_selection
+
+            column = find_column(schema)
+            seek = find_selection(expression, schema, column) if column else {}
+            return {} if (keys is not None if "key_list" in seek else has_bounds) else seek
+
+        return Table(functools.partial(
+            self.read_batches, from_key=from_key, to_key=to_key, prefix=prefix, key=key,
+            key_list=keys, shard=shard, changes=changes, columns=columns,
+            column_types=column_types), find_seek)
+
+    def _start_table_read(self, selection: _Selection,
+                          columns: str | None) -> tuple[list[Field], Iterator[bytes]]:
+        options = [] if columns == "" else ["--report-table", *_format_options(columns=columns)]
+        events, chunks = self._start_read(selection, options, self.since is not None)
+        fields = events.get("table_fields", events["key_fields"])
+        return [Field(**field) for field in fields], chunks
+
+    def _format_selection(self, selection: _Selection) -> list[str]:
+        options = _format_options(changes=selection.changes)
+        for name, value in {"from": selection.from_key, "to": selection.to_key,
+                            "prefix": selection.prefix, "key": selection.key}.items():
+            if value is not None:
+                text = self._format_key(value)
+                options += [f"--{name}={text}"] if text else [f"--{name}", ""]
+        if selection.shard is not None:
+            index, count = map(operator.index, selection.shard)
             if count > 1 and not self._is_shardable:
                 raise ValueError(
-                    f"shard={shard}: url={self.url} may select other outputs for another shard: "
-                    "open it once, and read every shard from SortedOutput(*output.pinned_urls), or "
-                    "give all the same `as_of`")
+                    f"shard={selection.shard}: url={self.url} may select other outputs for another "
+                    "shard: open it once, and read every shard from "
+                    "SortedOutput(*output.pinned_urls), or give all the same `as_of`")
             options.append(f"--shard={index}/{count}")
         return options
+
+    def _format_key_list(self, key_list: Iterable[Key]) -> bytes:
+        lines = [self._format_key(key) for key in _list_keys(key_list)]
+        if self._text and self._text.has_line_key:
+            lines = [line for line in lines if "\n" not in line]  # No record has such a key.
+        elif "" in lines:
+            raise ValueError("key_list has an empty key")
+        # The program drops one byte order mark, which must not be a key's.
+        return codecs.BOM_UTF8 + os.fsencode("".join(f"{line}\n" for line in lines))
 
     def _format_key(self, key: Key) -> str:
         if self._text:
             return self._text.format_key(key)
         return format_key(self._key_fields, cast(FixedKey, key))  # It checks the types.
 
-    def _start_read(self, options: list[str]) -> tuple[dict[str, Any], Iterator[bytes]]:
+    def _start_read(self, selection: _Selection, options: Sequence[str] = (),
+                    marks_changes: bool = False) -> tuple[dict[str, Any], Iterator[bytes]]:
         """The constructor has compared the outputs' sources, and has issued their warnings."""
-        process = ReadProcess(["--duplicate-files=keep", "--no-warnings", "--pad-hex",
-                               "--no-header", *self._memory_options, *options], self._pinned_urls)
-        unit_size = max(self._record_size, 1)
+        options = ["--duplicate-files=keep", "--no-warnings", "--pad-hex", "--no-header",
+                   *self._options, *self._format_selection(selection), *options,
+                   *(["--mark-changes"] if marks_changes else [])]
+        urls = self._pinned_urls
+        if self._shard_arguments and selection.shard is not None:
+            shard_options, urls = self._shard_arguments
+            options += shard_options
+        if selection.key_list is None:
+            process = ReadProcess(options, urls)
+        else:
+            process = ReadProcess([*options, "--key-list=-"], urls,
+                                  self._format_key_list(selection.key_list))
+        unit_size = 1 if self._text else self._record_size + CHANGE_BYTES * marks_changes
         try:
             chunks = process.read_chunks(MAX_ARRAY_BYTES // unit_size * unit_size)
         except FileNotFoundError as error:
@@ -222,12 +315,24 @@ class SortedOutput:
         return process.get_events(), chunks
 
 
-def _format_dataset_options(partition: str | None, as_of: int | str | None) -> list[str]:
-    return [*([] if partition is None else [f"--partition={partition}"]),
-            *([] if as_of is None else [f"--as-of={as_of}"])]
+def _format_options(**values: object) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}"
+            for name, value in values.items() if value is not None]
 
 
-def _list_outputs(options: list[str], urls: Sequence[Url]) -> dict[str, Any]:
+def _list_keys(key_list: Iterable[Key]) -> list[Key]:
+    if isinstance(key_list, (str, bytes, os.PathLike)):
+        raise TypeError(f"key_list={key_list!r} must be an iterable of keys")
+    return list(key_list)
+
+
+def _make_absolute(url: Url) -> str:
+    """The working directory may change before a read."""
+    text = os.fsdecode(url)
+    return text if "://" in text else os.path.abspath(os.path.expanduser(text))
+
+
+def _list_outputs(options: list[str], urls: Sequence[Url], strict: bool = False) -> dict[str, Any]:
     """Returns the status events, and issues the warnings for the caller's caller."""
     process = ReadProcess(["--list-outputs", "--json", *options],
                           [url.pinned_url if isinstance(url, _FoundUrl) else os.fsdecode(url)
@@ -236,5 +341,7 @@ def _list_outputs(options: list[str], urls: Sequence[Url]) -> dict[str, Any]:
         pass  # The events have the same URLs, also if they are not UTF-8.
     events = process.get_events()
     for message in events["warnings"]:
+        if strict:
+            raise OutputWarning(message)
         warnings.warn(message, OutputWarning, stacklevel=3)
     return events

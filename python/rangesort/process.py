@@ -16,7 +16,9 @@ FIRST_FREE_DESCRIPTOR = 3
 # The arguments of this package, by the options that the program's messages name.
 ARGUMENT_NAMES = {"--from": "from_key", "--to": "to_key", "--as-of": "as_of",
                   "--duplicate-files": "duplicate_files", "--memory": "memory",
-                  "--partition": "partition", "--columns": "columns"}
+                  "--partition": "partition", "--columns": "columns",
+                  "--since": "since", "--key-list": "key_list",
+                  "--shard-version": "shard_version"}
 OPTION_NAME = re.compile(r"(?<!\S)--[a-z-]+")
 
 
@@ -27,16 +29,20 @@ class DataLossError(Exception):
 class ReadProcess:
     """A running `rangesort read`, which is killed once this object is dropped, or at exit."""
 
-    def __init__(self, options: Sequence[str], urls: Sequence[str]) -> None:
+    def __init__(self, options: Sequence[str], urls: Sequence[str],
+                 standard_input: bytes = b"") -> None:
         binary = _find_binary()
         self._owner_process_id = os.getpid()
         # Files, because the child would block on a pipe that nobody reads.
         self._status_file, self._log_file = _create_file(), _create_file()
         descriptor = self._status_file.fileno()
-        self._child = subprocess.Popen(
-            [binary, "read", f"--status-fd={descriptor}", *options, "--", *urls],
-            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=self._log_file,
-            pass_fds=[descriptor], env=os.environ)
+        with _create_file() as input_file:
+            input_file.write(standard_input)
+            input_file.seek(0)
+            self._child = subprocess.Popen(
+                [binary, "read", f"--status-fd={descriptor}", *options, "--", *urls],
+                stdin=input_file, stdout=subprocess.PIPE, stderr=self._log_file,
+                pass_fds=[descriptor], env=os.environ)
         self._stop_child = weakref.finalize(self, _stop_child, self._child, self._owner_process_id,
                                             self._status_file, self._log_file)
         self._final_events: dict[str, Any] | None = None
@@ -105,7 +111,7 @@ def _create_file() -> IO[bytes]:
     """Its descriptor is none of the child's standard streams, even if this process lacks one."""
     try:
         with tempfile.TemporaryFile() as file:
-            return open(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, FIRST_FREE_DESCRIPTOR), "rb")
+            return open(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, FIRST_FREE_DESCRIPTOR), "r+b")
     except FileNotFoundError as error:  # Callers take that type for an unfinished job.
         raise OSError(f"a read needs a writable directory in TMPDIR: {error}") from None
 

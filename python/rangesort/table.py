@@ -16,9 +16,12 @@ RESERVED_NAMES = {"__batch_index", "__filename", "__fragment_index", "__last_in_
 class Table:
     """A table in Arrow's PyCapsule interface. Each scan reads the records again."""
 
-    def __init__(self, read_batches: Callable[[], pyarrow.RecordBatchReader]) -> None:
+    def __init__(self, read_batches: Callable[..., pyarrow.RecordBatchReader],
+                 find_selection: Callable[[Any, pyarrow.Schema], dict[str, Any]]) -> None:
+        """`find_selection` returns the further arguments of `read_batches` for a filter."""
         self._read_batches = read_batches
-        self.schema = read_batches().schema
+        self._find_selection = find_selection
+        self.schema = read_batches(key_list=[]).schema
         if names := RESERVED_NAMES.intersection(self.schema.names):
             raise ValueError(f"name={min(names)} is reserved by Arrow's scanner: give the column "
                              "another name in the argument `columns`, or use read_batches")
@@ -41,9 +44,14 @@ def _create_scanner(table: Table, **options: Any) -> types.SimpleNamespace:
     def scan_batch(batch: pyarrow.RecordBatch | pyarrow.Table) -> pyarrow.Table:
         return pyarrow.dataset.dataset(batch).to_table(**options, use_threads=False)
 
-    return types.SimpleNamespace(to_reader=lambda: export_batches(
-        scan_batch(table.schema.empty_table()).schema,
-        (result for batch in table._read_batches() for result in scan_batch(batch).to_batches())))
+    def create_reader() -> pyarrow.RecordBatchReader:
+        schema = scan_batch(table.schema.empty_table()).schema
+        selection = ({} if options.get("filter") is None
+                     else table._find_selection(options["filter"], table.schema))
+        return export_batches(schema, (result for batch in table._read_batches(**selection)
+                                       for result in scan_batch(batch).to_batches()))
+
+    return types.SimpleNamespace(to_reader=create_reader)
 
 
 _reported_class: type = Table

@@ -3,10 +3,13 @@
 import dataclasses
 import datetime
 import decimal
+import numbers
 import os
 import re
 from collections.abc import Iterable, Iterator
 from typing import Any
+
+import numpy as np
 
 from rangesort.manifest import decode_text
 
@@ -19,6 +22,7 @@ TextKey = TextValue | tuple[TextValue, ...]
 class TextField:
     name: str
     type: str
+    is_descending: bool
     column_index: int | None  # In CSV and TSV.
 
 
@@ -40,13 +44,19 @@ class TextFormat:
         values = key if isinstance(key, tuple) else (key,)
         if len(values) > len(self.key_fields):
             raise ValueError(f"key={key!r} has more values than field_count={len(self.key_fields)}")
-        texts = [self.null if value is None else
-                 os.fsdecode(value.encode() if isinstance(value, str) else value)
-                 if isinstance(value, (str, bytes)) else str(value) for value in values]
+        texts = [self.null if value is None else _format_value(value) for value in values]
         if self.has_line_key:
             return "".join(texts)
         return ",".join("null" if value is None and self.name == "jsonl" else
                         '"' + text.replace('"', '""') + '"' for value, text in zip(values, texts))
+
+    def split_changes(self, chunks: Iterable[bytes]) -> Iterator[tuple[list[bytes], list[bytes]]]:
+        """Yields the records of `read --mark-changes`, and their kinds."""
+        lines: list[bytes] = []
+        for new_lines in self.split_records(chunks):
+            lines = lines[len(lines) // 2 * 2:] + new_lines
+            if kinds := [line[:-1] for line in lines[1::2]]:
+                yield lines[:2 * len(kinds):2], kinds
 
     def split_records(self, chunks: Iterable[bytes]) -> Iterator[list[bytes]]:
         """Yields nonempty lists of whole records, with their terminators."""
@@ -79,8 +89,18 @@ def convert_text_format(event: dict[str, Any]) -> TextFormat:
         event["has_line_key"], _decode_bytes(event["header"]),
         tuple(_decode_bytes(name).decode(errors="backslashreplace")
               for name in event["column_names"]) or positions,
-        tuple(TextField(decode_text(field["name"]), field["type"], field["column_index"])
-              for field in event["key_fields"]))
+        tuple(TextField(decode_text(field["name"]), field["type"], field["is_descending"],
+                        field["column_index"]) for field in event["key_fields"]))
+
+
+def _format_value(value: TextValue) -> str:
+    if isinstance(value, (str, bytes)):
+        return os.fsdecode(value.encode() if isinstance(value, str) else value)
+    if isinstance(value, (bool, np.bool_)):
+        return "true" if value else "false"
+    if isinstance(value, (numbers.Real, decimal.Decimal, datetime.date, np.datetime64)):
+        return str(value)
+    raise TypeError(f"value={value!r} is no text, number or date; a key of several is a tuple")
 
 
 def _decode_bytes(value: str | dict[str, str]) -> bytes:

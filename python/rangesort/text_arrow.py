@@ -4,10 +4,12 @@ import codecs
 from collections.abc import Callable, Iterable, Mapping
 
 import pyarrow
+import pyarrow.compute
 import pyarrow.csv
 import pyarrow.json
 
 from rangesort.arrow import export_batches
+from rangesort.layout import make_change_name
 from rangesort.text import TextFormat
 
 KEY_TYPES = {"int": pyarrow.int64(), "float": pyarrow.float64()}
@@ -17,15 +19,20 @@ Converter = Callable[[list[bytes]], pyarrow.Table]
 
 
 def make_text_reader(text_format: TextFormat, column_types: ColumnTypes | None,
-                     record_lists: Iterable[list[bytes]]) -> pyarrow.RecordBatchReader:
+                     chunks: Iterable[bytes], has_changes: bool) -> pyarrow.RecordBatchReader:
     if text_format.has_columns:
         schema, convert_records = _make_csv_converter(text_format, column_types or {})
     elif text_format.name == "jsonl" and column_types:
         schema, convert_records = _make_json_converter(column_types)
     else:
         schema, convert_records = _make_line_converter(text_format, column_types or {})
-    return export_batches(schema, (batch for records in record_lists
-                                   for batch in convert_records(records).to_batches()))
+    tables: Iterable[pyarrow.Table] = map(convert_records, text_format.split_records(chunks))
+    if has_changes:
+        field = pyarrow.field(make_change_name(schema.names), pyarrow.string(), nullable=False)
+        schema = schema.append(field)
+        tables = (convert_records(records).append_column(field, pyarrow.array(kinds, field.type))
+                  for records, kinds in text_format.split_changes(chunks))
+    return export_batches(schema, (batch for table in tables for batch in table.to_batches()))
 
 
 def _make_schema(types: Iterable[tuple[str, pyarrow.DataType]],
@@ -44,19 +51,25 @@ def _make_csv_converter(text_format: TextFormat,
     schema = _make_schema(((name, key_types.get(index, pyarrow.string()))
                            for index, name in enumerate(text_format.column_names)), column_types)
     positions = list(map(str, range(len(schema))))  # Names may repeat.
+    # An integer key may have a plus sign, which Arrow refuses.
+    parsed_types = [pyarrow.string() if index in key_types and pyarrow.types.is_integer(type_)
+                    else type_ for index, type_ in enumerate(schema.types)]
 
     def convert_records(records: list[bytes]) -> pyarrow.Table:
         # Arrow drops one byte order mark, which must not be a record's.
         content = b"".join([codecs.BOM_UTF8, *records])
-        return pyarrow.csv.read_csv(
+        table = pyarrow.csv.read_csv(
             pyarrow.BufferReader(content),
             pyarrow.csv.ReadOptions(use_threads=False, block_size=len(content),
                                     column_names=positions),
             pyarrow.csv.ParseOptions(delimiter=text_format.delimiter, newlines_in_values=True,
                                      ignore_empty_lines=len(schema) > 1),
-            pyarrow.csv.ConvertOptions(column_types=dict(zip(positions, schema.types)),
+            pyarrow.csv.ConvertOptions(column_types=dict(zip(positions, parsed_types)),
                                        null_values=["", text_format.null],
-                                       strings_can_be_null=True)).rename_columns(schema.names)
+                                       strings_can_be_null=True))
+        return pyarrow.Table.from_arrays(
+            [pyarrow.compute.ascii_ltrim(column, "+").cast(type_) if column.type != type_
+             else column for column, type_ in zip(table.columns, schema.types)], schema=schema)
 
     return schema, convert_records
 

@@ -13,7 +13,7 @@
 #include "console/console.h"
 #include "coordinator/coordinator.h"
 #include "dataset/tags.h"
-#include "output/record_selection.h"
+#include "output/record_difference.h"
 #include "output/row_format.h"
 #include "sync/sync_options.h"
 #include "tools/generator.h"
@@ -42,6 +42,10 @@ struct DatasetOptions {
 struct ReadOptions {
   std::vector<std::string> urls;
   output::RecordSelection selection;
+  std::string key_list_file;
+  std::optional<dataset::VersionName> since_version;
+  std::optional<dataset::VersionName> shard_version;
+  std::optional<output::ChangeKind> change_kind;
   std::optional<output::RowFormat> row_format;  // Absent: raw records.
   std::optional<uint64_t> memory_bytes;
   std::optional<int> status_descriptor;
@@ -52,6 +56,7 @@ struct ReadOptions {
   bool skips_warnings = false;
   bool pads_hex = false;
   bool reports_table = false;
+  bool marks_changes = false;
 };
 
 // The parsed command line. Each command uses the fields for which it declares options.

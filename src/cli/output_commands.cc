@@ -1,5 +1,4 @@
 // `ranges` and `read`, which need only a dataset or a job's output.
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <unistd.h>
 #include <nlohmann/json.hpp>
@@ -7,18 +6,16 @@
 #include "base/fault_injection.h"
 #include "base/resource_limits.h"
 #include "base/sizes.h"
+#include "base/text_file.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/record_printer.h"
 #include "cli/status_events.h"
 #include "client/output_checks.h"
 #include "client/output_urls.h"
 #include "console/progress_display.h"
-#include "monitoring/status_json.h"
 #include "output/columns.h"
-#include "output/json_document.h"
 #include "output/output_reader.h"
-#include "output/range_decoder.h"
-#include "output/row_writer.h"
 #include "proto/output_file.h"
 #include "storage/url.h"
 
@@ -30,7 +27,9 @@ using Json = nlohmann::ordered_json;
 // The most that Linux grants by default. The usual 64 KiB cost a context switch each.
 constexpr int kPipeBytes = kMiB;
 
-Status report_warnings(const std::vector<std::string>& warnings, const CommandOptions& options) {
+Status report_warnings(std::vector<std::string> warnings, const CommandOptions& options,
+                       const client::ChangeFeed* feed = nullptr) {
+  if (feed != nullptr) std::ranges::copy(feed->get_warnings(), std::back_inserter(warnings));
   for (const std::string& warning : warnings) console::print_warning(warning);
   RS_RETURN_IF_ERROR(StatusEvents(options.read.status_descriptor).write_warnings(warnings));
   if (!options.read.is_strict || warnings.empty()) return {};
@@ -38,8 +37,13 @@ Status report_warnings(const std::vector<std::string>& warnings, const CommandOp
                     warnings.size(), warnings[0]);
 }
 
-Result<output::OutputReader> open_outputs(client::OutputUrls& urls, const CommandOptions& options) {
-  const uint64_t memory_bytes = options.read.memory_bytes.value_or(get_usable_memory_bytes() / 2);
+uint64_t get_memory_bytes(const CommandOptions& options) {
+  return options.read.memory_bytes.value_or(get_usable_memory_bytes() / 2);
+}
+
+Result<output::OutputReader> open_outputs(client::OutputUrls& urls, const CommandOptions& options,
+                                          const client::ChangeFeed* feed = nullptr) {
+  const uint64_t memory_bytes = get_memory_bytes(options);
   RS_ASSIGN_OR_RETURN(auto outputs, urls.read_manifests());
   RS_ASSIGN_OR_RETURN(auto reader, output::OutputReader::create(std::move(outputs), memory_bytes));
   const proto::DuplicatePolicy duplicate_files = options.job.duplicate_files;
@@ -48,7 +52,7 @@ Result<output::OutputReader> open_outputs(client::OutputUrls& urls, const Comman
   RS_ASSIGN_OR_RETURN(
       const std::vector<std::string> warnings,
       client::check_outputs(urls, reader.get_outputs(), duplicate_files, memory_bytes));
-  if (!options.read.skips_warnings) RS_RETURN_IF_ERROR(report_warnings(warnings, options));
+  if (!options.read.skips_warnings) RS_RETURN_IF_ERROR(report_warnings(warnings, options, feed));
   return reader;
 }
 
@@ -159,28 +163,6 @@ void print_ranges_table(const output::OutputReader& reader) {
   console::print_table(rows);
 }
 
-// The header precedes the first records, so that a read that is refused prints nothing.
-Status write_raw_records(const output::OutputReader& reader,
-                         const output::RecordSelection& selection, bool omits_header) {
-  const output::OutputFormat& format = reader.get_format();
-  if (!format.is_text() && ::isatty(STDOUT_FILENO) == 1) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "standard output is a terminal and raw records are binary: redirect it, or "
-                      "add --format csv");
-  }
-  std::string_view header;
-  if (format.is_text() && !omits_header) header = format.get_syntax().layout.header;
-  const auto write_header = [&] {
-    return header.empty() ? Status() : console::write_output(std::exchange(header, {}));
-  };
-  RS_RETURN_IF_ERROR(reader.read_records(selection, [&](const output::RecordChunk& chunk) {
-    RS_RETURN_IF_ERROR(write_header());
-    const std::span<const std::byte> records = chunk.records;
-    return console::write_output({reinterpret_cast<const char*>(records.data()), records.size()});
-  }));
-  return write_header();
-}
-
 // Text records are printed unchanged, so --format can only name the format that they have.
 Status check_text_options(const text::TextFormat& format, const CommandOptions& options) {
   const std::optional<output::RowFormat>& row_format = options.read.row_format;
@@ -202,57 +184,82 @@ Result<std::vector<sort::KeyField>> choose_columns(const output::OutputReader& r
   return output::parse_columns(specification, reader.get_format().get_layout());
 }
 
-Status write_rows(const output::OutputReader& reader, const output::RecordSelection& selection,
-                  output::RowFormat format, const std::vector<sort::KeyField>& columns,
-                  bool omits_header) {
-  const sort::RecordLayout& layout = reader.get_format().get_layout();
-  const output::RowFormatter formatter(format, layout, columns);
-  output::RowWriter writer(formatter, layout.get_record_size(), console::write_output,
-                           omits_header);
-  RS_RETURN_IF_ERROR(reader.read_records(
-      selection, [&](const output::RecordChunk& chunk) { return writer.add_records(chunk); }));
-  return writer.finish();
-}
-
-// Calls `add_object` with the description of each record.
-Status describe_records(const output::OutputFormat& format, std::span<const std::byte> records,
-                        const std::function<void(const Json&)>& add_object) {
-  if (format.is_text()) {
-    return output::visit_rows(
-        format.get_syntax(), records, "", 0, [&](const sort::RowContent& row, uint64_t) {
-          add_object({{"key", format.format_key(row.key)},
-                      {"record", output::encode_bytes(std::string(row.record))}});
-          return Status();
-        });
+// Replaces the shard by its keys in the version that decides them.
+Status resolve_shard(const client::OutputUrls& urls, const output::OutputFormat& format,
+                     const CommandOptions& options, output::RecordSelection& selection) {
+  const dataset::OutputSelection* const dataset = urls.get_only_dataset();
+  if (dataset == nullptr) {
+    return absl::InvalidArgumentError("--shard-version needs outputs of exactly one dataset");
   }
-  const sort::RecordLayout& layout = format.get_layout();
-  for (; !records.empty(); records = records.subspan(layout.get_record_size())) {
-    add_object({{"key", format.format_key(layout.get_normalized_key(records.data()))},
-                {"hex", absl::BytesToHexString({reinterpret_cast<const char*>(records.data()),
-                                                layout.get_record_size()})}});
+  RS_ASSIGN_OR_RETURN(
+      client::OutputUrls deciding_urls,
+      client::OutputUrls::resolve(
+          {options.read.urls, options.dataset.partition_glob,
+           options.read.shard_version.value_or(dataset->get_snapshot().version())}));
+  RS_ASSIGN_OR_RETURN(auto outputs, deciding_urls.read_manifests());
+  RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::create(std::move(outputs)));
+  if (!format.can_merge_with(reader.get_format())) {
+    return absl::InvalidArgumentError("the outputs of --shard-version have another key or format");
   }
+  Result<text::KeyInterval> keys = reader.find_shard_keys(selection);
+  RS_RETURN_IF_ERROR(deciding_urls.explain_error(keys.status()));
+  selection.key_interval = *std::move(keys);
+  selection.shard.reset();
   return {};
 }
 
-// Streams one object. An error, which may follow some records, is also its `error` member.
-Status write_json_records(const client::OutputUrls& urls, const output::OutputReader& reader,
-                          const output::RecordSelection& selection) {
-  uint64_t record_count = 0;
-  RS_RETURN_IF_ERROR(console::write_output(R"({"records":[)"));
-  Status status = reader.read_records(selection, [&](const output::RecordChunk& chunk) {
-    std::string text;
-    RS_RETURN_IF_ERROR(
-        describe_records(reader.get_format(), chunk.records, [&](const Json& object) {
-          if (record_count++ > 0) text += ',';
-          text += monitoring::serialize_json(object);
-        }));
-    return console::write_output(text);
-  });
-  status = urls.explain_error(status);
-  const Json error = status.ok() ? Json() : console::convert_error_to_json(status);
-  RS_RETURN_IF_ERROR(console::write_output(fmt::format(
-      "],\"record_count\":{},\"error\":{}}}\n", record_count, monitoring::serialize_json(error))));
-  return status;
+Result<output::KeyList> read_key_list(const std::string& path, const output::OutputFormat& format,
+                                      sort::HexPadding hex_padding) {
+  RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path == "-" ? "/dev/stdin" : path));
+  return output::KeyList::parse(text, format, hex_padding);
+}
+
+// Writes the events that describe the records. Returns the columns of their table, if any.
+Result<std::vector<sort::KeyField>> describe_fields(const output::OutputReader& reader,
+                                                    const CommandOptions& options) {
+  const ReadOptions& read = options.read;
+  const StatusEvents events(read.status_descriptor);
+  const output::OutputFormat& format = reader.get_format();
+  std::vector<sort::KeyField> columns;
+  if (format.is_text()) {
+    RS_RETURN_IF_ERROR(check_text_options(format.get_syntax().format, options));
+    RS_RETURN_IF_ERROR(events.write_syntax(format.get_syntax()));
+    return columns;
+  }
+  const sort::RecordLayout& layout = format.get_layout();
+  RS_RETURN_IF_ERROR(events.write_fields("key_fields", output::list_table_fields(layout, {})));
+  if (read.lists_outputs || (!read.row_format && !read.reports_table)) return columns;
+  RS_ASSIGN_OR_RETURN(columns, choose_columns(reader, options.job.columns));
+  RS_RETURN_IF_ERROR(
+      events.write_fields("table_fields", output::list_table_fields(layout, columns)));
+  return columns;
+}
+
+// With `feed`, `reader` only describes its changes.
+Status print_records(const client::OutputUrls& urls, const output::OutputReader& reader,
+                     const client::ChangeFeed* feed, const CommandOptions& options,
+                     bool& has_json_error) {
+  const ReadOptions& read = options.read;
+  const output::OutputFormat& format = reader.get_format();
+  RS_ASSIGN_OR_RETURN(const std::vector<sort::KeyField> columns, describe_fields(reader, options));
+  output::RecordSelection selection = read.selection;
+  if (read.pads_hex) selection.hex_padding = sort::HexPadding::kNulOrSpace;
+  std::optional<output::KeyList> key_list;
+  if (!read.key_list_file.empty()) {
+    RS_ASSIGN_OR_RETURN(key_list, read_key_list(read.key_list_file, format, selection.hex_padding));
+    selection.key_list = &*key_list;
+  }
+  if (selection.shard && (feed != nullptr || read.shard_version)) {
+    RS_RETURN_IF_ERROR(resolve_shard(urls, format, options, selection));
+  }
+  RS_RETURN_IF_ERROR(inject_fault("read.before_records"));
+  ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
+  has_json_error = options.client.json;
+  const RecordPrinter printer(read, reader, feed, selection);
+  if (options.client.json) return printer.print_json(urls);
+  return urls.explain_error(read.row_format && !format.is_text()
+                                ? printer.print_rows(*read.row_format, columns)
+                                : printer.print_raw_records());
 }
 
 // Sets `has_json_error` once standard output has the returned error.
@@ -262,8 +269,7 @@ Status read_outputs(const CommandOptions& options, bool& has_json_error) {
     return make_error(StatusCode::kInvalidArgument,
                       "--json excludes --format csv and --format jsonl");
   }
-  const bool has_table = read.row_format || read.reports_table;
-  if (!has_table && !options.job.columns.empty()) {
+  if (!read.row_format && !read.reports_table && !options.job.columns.empty()) {
     return make_error(StatusCode::kInvalidArgument,
                       "--columns requires --format csv or --format jsonl");
   }
@@ -275,36 +281,29 @@ Status read_outputs(const CommandOptions& options, bool& has_json_error) {
     RS_RETURN_IF_ERROR(report_warnings(urls.list_omissions(), options));
     return print_pinned_urls(urls, nullptr, options);
   }
-  output::RecordSelection selection = read.selection;
-  if (read.pads_hex) selection.hex_padding = sort::HexPadding::kNulOrSpace;
-  if (!read.lists_outputs && selection.shard && selection.shard->count > 1) {
+  if (!read.lists_outputs && read.selection.shard && read.selection.shard->count > 1) {
     RS_RETURN_IF_ERROR(urls.check_shardable());
   }
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options));
-  const StatusEvents events(read.status_descriptor);
-  const output::OutputFormat& format = reader.get_format();
-  if (format.is_text()) {
-    RS_RETURN_IF_ERROR(check_text_options(format.get_syntax().format, options));
-    RS_RETURN_IF_ERROR(events.write_syntax(format.get_syntax()));
-  } else {
+  std::optional<client::ChangeFeed> feed;
+  if (read.since_version) {
+    RS_ASSIGN_OR_RETURN(
+        feed, client::ChangeFeed::open(urls, *read.since_version, get_memory_bytes(options)));
     RS_RETURN_IF_ERROR(
-        events.write_fields("key_fields", output::list_table_fields(format.get_layout(), {})));
+        StatusEvents(read.status_descriptor).write_since_version(feed->get_since_version()));
   }
-  if (read.lists_outputs) return print_pinned_urls(urls, &reader, options);
-  std::vector<sort::KeyField> columns;
-  if (has_table && !format.is_text()) {
-    RS_ASSIGN_OR_RETURN(columns, choose_columns(reader, options.job.columns));
-    RS_RETURN_IF_ERROR(events.write_fields(
-        "table_fields", output::list_table_fields(format.get_layout(), columns)));
+  // If the log shows that no file is in two outputs, a feed needs no other manifests.
+  if (feed && !read.lists_outputs && urls.get_only_dataset()->has_distinct_sources()) {
+    if (!read.skips_warnings) {
+      RS_RETURN_IF_ERROR(urls.find_unlogged_outputs());
+      RS_RETURN_IF_ERROR(report_warnings(urls.list_warnings(), options, &*feed));
+    }
+    return print_records(urls, feed->get_description(), &*feed, options, has_json_error);
   }
-  RS_RETURN_IF_ERROR(inject_fault("read.before_records"));
-  ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
-  has_json_error = options.client.json;
-  if (options.client.json) return write_json_records(urls, reader, selection);
-  return urls.explain_error(
-      read.row_format && !format.is_text()
-          ? write_rows(reader, selection, *read.row_format, columns, read.omits_header)
-          : write_raw_records(reader, selection, read.omits_header));
+  const client::ChangeFeed* const changes = feed ? &*feed : nullptr;
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options, changes));
+  if (!read.lists_outputs) return print_records(urls, reader, changes, options, has_json_error);
+  RS_RETURN_IF_ERROR(describe_fields(reader, options).status());
+  return print_pinned_urls(urls, &reader, options);
 }
 
 }  // namespace

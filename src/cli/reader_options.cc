@@ -22,9 +22,21 @@ Result<proto::DuplicatePolicy> parse_read_duplicate_policy(const std::string& te
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not refuse or keep", text);
 }
 
-Result<std::string> validate_key(const std::string& text) {
-  if (text.empty()) return make_error(StatusCode::kInvalidArgument, "the value is empty");
-  return text;
+Result<output::ChangeKind> parse_change_kind(const std::string& text) {
+  for (const auto kind : {output::ChangeKind::kInsert, output::ChangeKind::kDelete}) {
+    if (text == output::get_change_name(kind)) return kind;
+  }
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not insert or delete", text);
+}
+
+CLI::Option* declare_change_feed(OptionSet& set, ReadOptions& read) {
+  CLI::Option* const since = set.add_value(
+      {"--since", "VERSION", "Only the records inserted or deleted after this version or tag"},
+      read.since_version, dataset::parse_version_name);
+  set.add_value({"--changes", "insert|delete", "With --since: only this kind, also as raw records"},
+                read.change_kind, parse_change_kind)
+      ->needs(since);
+  return since;
 }
 
 void declare_dataset_selection(OptionSet& set, CommandOptions& options) {
@@ -41,11 +53,12 @@ void declare_one_output(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_client_program_options(OptionSet& set, ReadOptions& read, CLI::Option* list_outputs,
-                                    CLI::Option* strict) {
+                                    CLI::Option* strict, CLI::Option* since) {
   const std::string group = "For client programs";
   CLI::Option* const descriptor =
       set.add_integer({"--status-fd", "FD", "Write fields, warnings and the result as JSON lines"},
                       read.status_descriptor, 2, INT32_MAX)
+          ->trigger_on_parse()
           ->group(group);
   set.add_flag("--report-table", "Also write the table's fields to FD", read.reports_table)
       ->needs(descriptor)
@@ -55,6 +68,10 @@ void declare_client_program_options(OptionSet& set, ReadOptions& read, CLI::Opti
       ->group(group);
   set.add_flag("--no-warnings", "Skip the checks that only warn", read.skips_warnings)
       ->excludes(strict)
+      ->group(group);
+  set.add_flag("--mark-changes", "Write insert or delete after each raw record", read.marks_changes)
+      ->needs(since)
+      ->needs(descriptor)
       ->group(group);
   set.add_flag("--pad-hex", "Short hex matches padding with spaces too", read.pads_hex)
       ->group(group);
@@ -97,6 +114,12 @@ void declare_read(OptionSet& set, CommandOptions& options) {
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
       ->required();
   declare_dataset_selection(set, options);
+  CLI::Option* const since = declare_change_feed(set, options.read);
+  // An empty value usually comes from an unset shell variable, but not in a client program.
+  const auto validate_key = [&read = options.read](const std::string& text) -> Result<std::string> {
+    if (!text.empty() || read.status_descriptor) return text;
+    return absl::InvalidArgumentError("the value is empty");
+  };
   set.add_value({"--from", "KEY",
                  "Lower bound, inclusive. KEY is comma-separated field values\n"
                  "(text, decimal or 0x hex); trailing fields may be omitted"},
@@ -108,8 +131,15 @@ void declare_read(OptionSet& set, CommandOptions& options) {
                  "Only keys whose leading fields equal KEY; short text matches\n"
                  "a value that is padded with spaces or NUL bytes"},
                 selection.exact_key, validate_key);
-  set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
-                selection.shard, parse_shard);
+  set.add_string({"--key-list", "FILE", "As --key, for the KEY on each line; - is standard input"},
+                 options.read.key_list_file);
+  CLI::Option* const shard = set.add_value(
+      {"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
+      selection.shard, parse_shard);
+  set.add_value(
+         {"--shard-version", "VERSION", "Divide the keys as in this version (default: --as-of)"},
+         options.read.shard_version, dataset::parse_version_name)
+      ->needs(shard);
   CLI::Option* const list_outputs =
       set.add_flag("--list-outputs", "Only print the outputs' pinned URLs, to pass to all shards",
                    options.read.lists_outputs);
@@ -126,7 +156,7 @@ void declare_read(OptionSet& set, CommandOptions& options) {
       "--strict", "Fail instead of warning, before the first record", options.read.is_strict);
   set.add_size({"--memory", "SIZE", "For the merge (default: half of the usable memory)"},
                options.read.memory_bytes, 1);
-  declare_client_program_options(set, options.read, list_outputs, strict);
+  declare_client_program_options(set, options.read, list_outputs, strict, since);
 }
 
 }  // namespace rangesort::cli

@@ -25,7 +25,8 @@ Status StatusEvents::write_fields(const std::string& name,
     values.push_back({{"name", field.name},
                       {"offset", field.offset},
                       {"length", field.length},
-                      {"type", sort::get_type_name(field.type)}});
+                      {"type", sort::get_type_name(field.type)},
+                      {"is_descending", field.descending}});
   }
   return write_event({{name, values}});
 }
@@ -42,6 +43,7 @@ Status StatusEvents::write_syntax(const text::RecordSyntax& syntax) const {
     key_fields.push_back(
         {{"name", output::encode_bytes(text::format_field_name(field, format.get_key_naming()))},
          {"type", text::get_type_name(field.order.type)},
+         {"is_descending", field.order.descending},
          {"column_index",
           index < layout.key_columns.size() ? Json(layout.key_columns[index]) : Json()}});
   }
@@ -75,6 +77,10 @@ Status StatusEvents::write_outputs(const client::OutputUrls& urls,
       {{"version", dataset == nullptr ? Json() : Json(dataset->get_snapshot().version())},
        {"is_shardable", urls.check_shardable().ok()},
        {"outputs", std::move(values)}});
+}
+
+Status StatusEvents::write_since_version(uint64_t version) const {
+  return write_event({{"since_version", version}});
 }
 
 Status StatusEvents::write_result(const Status& result) const {

@@ -25,6 +25,7 @@ class StatusEvents {
   Status write_fields(const std::string& name, std::span<const sort::KeyField> fields) const;
   // Without `reader`, the outputs have no manifests.
   Status write_outputs(const client::OutputUrls& urls, const output::OutputReader* reader) const;
+  Status write_since_version(uint64_t version) const;
   // The last event.
   Status write_result(const Status& result) const;
 

@@ -193,12 +193,11 @@ Result<std::vector<output::OutputReader::Output>> OutputUrls::read_manifests() {
 }
 
 Status OutputUrls::explain_error(const Status& error) const {
-  if (!absl::IsDataLoss(error) && !absl::IsFailedPrecondition(error)) return error;
+  Status status = error;
   for (const auto& [root_url, selection] : resolver_.get_datasets()) {
-    Status status = selection.check_retention();
-    if (absl::IsFailedPrecondition(status)) return status;
+    status = selection.explain_error(status);
   }
-  return error;
+  return status;
 }
 
 Status OutputUrls::add_argument(const OutputQuery& query, const std::string& argument) {

@@ -42,12 +42,16 @@ const proto::DatasetOutput* find_successor(const proto::Partition& partition,
 Result<OutputSelection> OutputSelection::open(const std::string& root_url,
                                               const std::optional<VersionName>& version) {
   RS_ASSIGN_OR_RETURN(Log log, Log::open(root_url));
+  return open(std::move(log), version);
+}
+
+Result<OutputSelection> OutputSelection::open(Log log, const std::optional<VersionName>& version) {
   RS_ASSIGN_OR_RETURN(const uint64_t number, resolve_version(log, version));
   std::optional<proto::DatasetSnapshot> earlier_snapshot;
   if (number != log.get_snapshot().version()) {
     RS_ASSIGN_OR_RETURN(earlier_snapshot, log.read_snapshot(number));
   }
-  RS_RETURN_IF_ERROR(inject_fault("read.after_snapshot", root_url));
+  RS_RETURN_IF_ERROR(inject_fault("read.after_snapshot", log.get_root_url()));
   return OutputSelection(std::move(log), std::move(earlier_snapshot));
 }
 
@@ -56,6 +60,12 @@ Result<std::optional<SelectedOutputs>> OutputSelection::select_partitions(const 
   partition_globs_.push_back(glob);
   return select_if(glob.empty(), [&](const proto::Partition& partition, const std::string&) {
     return matches_partition(glob, partition.name());
+  });
+}
+
+Result<std::optional<SelectedOutputs>> OutputSelection::select_partition(const std::string& name) {
+  return select_if(false, [&](const proto::Partition& partition, const std::string&) {
+    return partition.name() == name;
   });
 }
 
@@ -188,6 +198,12 @@ Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& ou
                manifest->checksum),
       describe(entry.job_id(), entry.commit_unix_ms(), entry.totals().record_count(),
                entry.totals().checksum()));
+}
+
+Status OutputSelection::explain_error(const Status& error) const {
+  if (!absl::IsDataLoss(error) && !absl::IsFailedPrecondition(error)) return error;
+  Status status = check_retention();
+  return absl::IsFailedPrecondition(status) ? status : error;
 }
 
 Status OutputSelection::check_retention() const {

@@ -39,6 +39,7 @@ class OutputSelection {
   // Without `version`, takes the newest one.
   static Result<OutputSelection> open(const std::string& root_url,
                                       const std::optional<VersionName>& version);
+  static Result<OutputSelection> open(Log log, const std::optional<VersionName>& version);
 
   const Log& get_log() const { return log_; }
   const proto::DatasetSnapshot& get_snapshot() const {
@@ -47,6 +48,10 @@ class OutputSelection {
 
   // `glob` is a value of --partition. Returns nothing if there is no match.
   Result<std::optional<SelectedOutputs>> select_partitions(const std::string& glob);
+
+  Result<std::optional<SelectedOutputs>> select_partition(const std::string& name);
+  // Whether select_partitions has had an empty glob, which selects all live partitions.
+  bool has_selected_root() const { return std::ranges::count(partition_globs_, "") > 0; }
 
   // Selects the partitions that `pattern` matches, or that are below a match. It is relative to the
   // root; an empty one selects all live partitions. Of other partitions, selects the outputs whose
@@ -76,6 +81,9 @@ class OutputSelection {
 
   // Reads the log again. Returns an error if vacuum has released a selected output meanwhile.
   Status check_retention() const;
+
+  // Returns the cause if vacuum has deleted a selected output during the read, and else `error`.
+  Status explain_error(const Status& error) const;
 
  private:
   using PathPredicate = std::function<bool(const proto::Partition&, const std::string& path)>;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/aligned_buffer.h"
@@ -31,6 +32,12 @@ class ChunkBuffers {
       RS_ASSIGN_OR_RETURN(*buffer, AlignedBuffer::allocate(size_bytes));
     }
     return buffer;
+  }
+
+  Result<RecordChunk> copy_records(std::string_view records) {
+    RS_ASSIGN_OR_RETURN(const auto buffer, acquire_buffer(records.size()));
+    std::ranges::copy(std::as_bytes(std::span(records)), buffer->data());
+    return RecordChunk{buffer, buffer->get_span().first(records.size())};
   }
 
  private:

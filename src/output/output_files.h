@@ -23,6 +23,7 @@ class OutputFiles {
   // Requires: `omitted_sources` is empty, or has the manifest's source count.
   OutputFiles(std::string output_url, const Manifest& manifest, SourceFilter omitted_sources = {});
 
+  const std::string& get_url() const { return output_url_; }
   const Manifest& get_manifest() const { return manifest_; }
   const SourceFilter& get_omitted_sources() const { return omitted_sources_; }
 

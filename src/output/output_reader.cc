@@ -4,8 +4,10 @@
 #include <deque>
 #include <optional>
 
+#include "base/parallel.h"
 #include "base/sizes.h"
 #include "base/units.h"
+#include "output/key_list_search.h"
 #include "output/manifest.h"
 #include "sort/row.h"
 #include "text/record_defect.h"
@@ -73,6 +75,68 @@ std::vector<bool> mark_late_outputs(std::span<const OutputReader::Output> output
   return is_late;
 }
 
+// The open files of one read, and the searches in them.
+struct OpenOutputs {
+  OpenOutputs(std::span<const OutputReader::Output> outputs, const OutputFormat& format) {
+    locators.reserve(outputs.size());
+    for (const OutputReader::Output& output : outputs) {
+      locators.emplace_back(files.emplace_back(output.url, output.manifest, output.omitted_sources),
+                            format, outputs.size());
+    }
+  }
+
+  std::deque<OutputFiles> files;
+  std::vector<RecordLocator> locators;
+};
+
+// Returns the parts of each output, whose ranges it opens.
+Result<std::vector<std::vector<OutputPart>>> open_parts(std::span<const SelectedInterval> intervals,
+                                                        const KeyList* key_list,
+                                                        const OutputFormat& format,
+                                                        OpenOutputs& outputs) {
+  std::vector<OutputPart> parts(intervals.size());
+  if (key_list != nullptr) {
+    RS_ASSIGN_OR_RETURN(parts, locate_listed_keys(*key_list, intervals, format, outputs.files));
+  } else {
+    RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) -> Status {
+      const auto& [output_index, positions] = intervals[index];
+      RS_ASSIGN_OR_RETURN(const auto units, outputs.locators[output_index].locate_units(positions));
+      parts[index] = {output_index, positions, units};
+      return {};
+    }));
+  }
+  outputs.locators.clear();
+  std::vector<std::vector<OutputPart>> groups;
+  for (const OutputPart& part : parts) {
+    if (groups.empty() || groups.back()[0].output_index != part.output_index) groups.emplace_back();
+    groups.back().push_back(part);
+  }
+  RS_RETURN_IF_ERROR(run_in_parallel(groups.size(), kOutputConcurrency, [&](size_t index, size_t) {
+    for (const OutputPart& part : groups[index]) {
+      RS_RETURN_IF_ERROR(outputs.files[part.output_index].open_ranges(part.positions));
+    }
+    return Status();
+  }));
+  return groups;
+}
+
+uint64_t sum_counts(std::span<const OutputPart> parts, RecordInterval OutputPart::*interval) {
+  uint64_t count = 0;
+  for (const OutputPart& part : parts) count += (part.*interval).get_count();
+  return count;
+}
+
+RecordConsumer filter_listed_keys(const KeyList& keys, const RecordConsumer& consume) {
+  return [&keys, &consume, selected = std::string(),
+          buffers = ChunkBuffers()](const RecordChunk& chunk) mutable -> Status {
+    selected.clear();
+    RS_RETURN_IF_ERROR(keys.select_records(chunk.records, selected));
+    if (selected.empty()) return {};
+    RS_ASSIGN_OR_RETURN(const RecordChunk copy, buffers.copy_records(selected));
+    return consume(copy);
+  };
+}
+
 }  // namespace
 
 Result<OutputReader> OutputReader::create(std::vector<Output> outputs, uint64_t memory_bytes) {
@@ -118,30 +182,29 @@ Status OutputReader::check_files() const {
   return absl::OkStatus();
 }
 
+Result<text::KeyInterval> OutputReader::find_shard_keys(const RecordSelection& selection) const {
+  OpenOutputs open(outputs_, format_);
+  return locate_shard_keys(selection, format_, open.locators, mark_late_outputs(outputs_));
+}
+
 Status OutputReader::read_records(const RecordSelection& selection,
                                   const RecordConsumer& consume) const {
-  std::deque<OutputFiles> files;
-  std::vector<RecordLocator> locators;
-  locators.reserve(outputs_.size());
-  for (const auto& [url, manifest, is_late, omitted_sources] : outputs_) {
-    locators.emplace_back(files.emplace_back(url, manifest, omitted_sources), format_,
-                          outputs_.size());
-  }
-  RS_ASSIGN_OR_RETURN(const std::vector<SelectedInterval> intervals,
-                      locate_selection(selection, format_, locators, mark_late_outputs(outputs_)));
-  std::vector<RecordInterval> units(intervals.size());
-  RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) -> Status {
-    const auto& [output_index, positions] = intervals[index];
-    RS_ASSIGN_OR_RETURN(units[index], locators[output_index].locate_units(positions));
-    return files[output_index].open_ranges(positions);
-  }));
-  locators.clear();
+  OpenOutputs open(outputs_, format_);
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<SelectedInterval> intervals,
+      locate_selection(selection, format_, open.locators, mark_late_outputs(outputs_)));
+  RS_ASSIGN_OR_RETURN(const auto groups, open_parts(intervals, selection.key_list, format_, open));
+  if (groups.empty()) return {};
+  uint64_t record_count = 0;
   uint64_t unit_count = 0;
-  for (const RecordInterval& interval : units) unit_count += interval.get_count();
-  const bool merges_rows = format_.is_text() && intervals.size() > 1;
+  for (const std::vector<OutputPart>& parts : groups) {
+    record_count += sum_counts(parts, &OutputPart::positions);
+    unit_count += sum_counts(parts, &OutputPart::units);
+  }
+  const bool merges_rows = format_.is_text() && groups.size() > 1;
   // A row has a header and a key beside its record.
   const uint64_t memory_factor =
-      merges_rows ? 2 + 2 * sort::kRowHeaderBytes * count_records(intervals) / unit_count : 1;
+      merges_rows ? 2 + 2 * sort::kRowHeaderBytes * record_count / unit_count : 1;
   const uint64_t read_ahead_bytes = max_read_ahead_bytes_ / memory_factor;
   const uint64_t min_share_bytes =
       std::clamp(read_ahead_bytes / outputs_.size(), kKiB, kMinStreamReadAheadBytes);
@@ -149,18 +212,22 @@ Status OutputReader::read_records(const RecordSelection& selection,
   const uint64_t shared_bytes = std::min(
       is_compressed_text ? kCompressedTextReadAheadBytes : kReadAheadBytes, read_ahead_bytes);
   std::vector<RecordStream> streams;
-  streams.reserve(intervals.size());
-  for (size_t index = 0; index < intervals.size(); ++index) {
-    const uint64_t share_bytes = __uint128_t{shared_bytes} * units[index].get_count() / unit_count;
-    streams.emplace_back(
-        files[intervals[index].output_index], units[index], std::max(share_bytes, min_share_bytes),
+  streams.reserve(groups.size());
+  for (const std::span<const OutputPart> parts : groups) {
+    const uint64_t share_bytes =
+        __uint128_t{shared_bytes} * sum_counts(parts, &OutputPart::units) / unit_count;
+    RecordStream& stream = streams.emplace_back(
+        open.files[parts[0].output_index], parts[0].units, std::max(share_bytes, min_share_bytes),
         /*checks_last_file=*/!selection.has_key(), merges_rows ? &format_.get_syntax() : nullptr);
-    RS_RETURN_IF_ERROR(streams.back().start_reads());
+    for (const OutputPart& part : parts.subspan(1)) stream.append_positions(part.units);
+    RS_RETURN_IF_ERROR(stream.start_reads());
   }
-  if (streams.empty()) return {};
-  Status status = streams.size() == 1 ? copy_stream(streams[0], consume)
-                  : merges_rows       ? merge_row_streams(streams, consume)
-                                      : merge_streams(format_.get_layout(), streams, consume);
+  const RecordConsumer target = selection.key_list == nullptr
+                                    ? std::cref(consume)
+                                    : filter_listed_keys(*selection.key_list, consume);
+  Status status = streams.size() == 1 ? copy_stream(streams[0], target)
+                  : merges_rows       ? merge_row_streams(streams, target)
+                                      : merge_streams(format_.get_layout(), streams, target);
   if (!absl::IsNotFound(status)) return status;
   return change_error_code(status, StatusCode::kDataLoss);  // Deleted since open_ranges.
 }

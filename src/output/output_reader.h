@@ -49,6 +49,9 @@ class OutputReader {
   // gets no header.
   Status read_records(const RecordSelection& selection, const RecordConsumer& consume) const;
 
+  // Returns the keys of the selection's shard, for a RecordSelection of other outputs.
+  Result<text::KeyInterval> find_shard_keys(const RecordSelection& selection) const;
+
  private:
   OutputReader(std::vector<Output> outputs, OutputFormat format, uint64_t read_ahead_bytes)
       : outputs_(std::move(outputs)),

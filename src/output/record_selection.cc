@@ -66,35 +66,48 @@ Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& select
   return conditions;
 }
 
+void add_conditions(const text::KeyInterval& keys, std::vector<KeyCondition>& conditions) {
+  if (!keys.begin.empty()) {
+    conditions.push_back({.pattern = {{keys.begin}}, .selects_equal = true, .selects_later = true});
+  }
+  if (keys.end) conditions.push_back({.pattern = {{*keys.end}}, .selects_earlier = true});
+}
+
 Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& selection,
                                                    const text::TextFormat& format) {
   std::vector<KeyCondition> conditions;
-  const auto add_start = [&](const std::string& key) {
-    conditions.push_back({.pattern = {{key}}, .selects_equal = true, .selects_later = true});
-  };
-  const auto add_end = [&](const std::string& key) {
-    conditions.push_back({.pattern = {{key}}, .selects_earlier = true});
-  };
   for (const bool is_prefix : {false, true}) {
     const std::optional<std::string>& values =
         is_prefix ? selection.prefix_key : selection.exact_key;
     if (!values) continue;
     RS_ASSIGN_OR_RETURN(const auto keys, text::parse_key_values(format, *values, is_prefix));
-    add_start(keys.begin);
-    if (keys.end) add_end(*keys.end);
+    add_conditions(keys, conditions);
   }
   text::KeyInterval from_keys;
   if (selection.from_key) {
     RS_ASSIGN_OR_RETURN(from_keys, text::parse_key_values(format, *selection.from_key));
-    add_start(from_keys.begin);
+    add_conditions({from_keys.begin}, conditions);
   }
   if (!selection.to_key) return conditions;
   RS_ASSIGN_OR_RETURN(const auto to_keys, text::parse_key_values(format, *selection.to_key));
-  add_end(to_keys.begin);
+  add_conditions({"", to_keys.begin}, conditions);
   if (from_keys.begin <= to_keys.begin) return conditions;
   return make_error(
       StatusCode::kInvalidArgument, "--from \"{}\" is after --to \"{}\" in the order of key={}",
       selection.from_key.value_or(""), *selection.to_key, format.get_canonical_options().key);
+}
+
+Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& selection,
+                                                   const OutputFormat& format) {
+  if (selection.shard && selection.shard->index >= selection.shard->count) {
+    return make_error(StatusCode::kInvalidArgument, "shard_index={} must be below shard_count={}",
+                      selection.shard->index, selection.shard->count);
+  }
+  RS_ASSIGN_OR_RETURN(auto conditions, format.is_text()
+                                           ? parse_conditions(selection, format.get_syntax().format)
+                                           : parse_conditions(selection, format.get_layout()));
+  if (selection.key_interval) add_conditions(*selection.key_interval, conditions);
+  return conditions;
 }
 
 // Appends the parts of `positions` that `condition` selects. Their keys start with `key_prefix`,
@@ -241,23 +254,33 @@ Status include_first_padding(const sort::KeyField& field, const Intervals& inter
   return absl::OkStatus();
 }
 
-// Returns one position in each of `whole`. Shards that run before and after a late output appears
-// must agree, so the other outputs alone decide at which value of the first key field one starts.
-Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& whole,
-                                                 const OutputFormat& format,
-                                                 std::span<RecordLocator> locators,
-                                                 const std::vector<bool>& is_late) {
+// Shards that run before and after a late output appears must agree, so the other outputs alone
+// decide at which value of the first key field one starts.
+Intervals select_deciding_intervals(const Intervals& whole, const std::vector<bool>& is_late) {
   const bool has_first_output = std::ranges::count(is_late, false) > 0;
-  const auto is_deciding = [&](const SelectedInterval& interval) {
-    return !has_first_output || !is_late[interval.output_index];
-  };
   Intervals deciding;
-  std::ranges::copy_if(whole, std::back_inserter(deciding), is_deciding);
-  const uint64_t rank = __uint128_t{count_records(deciding)} * shard.index / shard.count;
-  RS_ASSIGN_OR_RETURN(std::vector<uint64_t> boundary,
-                      find_field_boundary(deciding, rank, locators));
-  const bool has_padding = !format.is_text() && !format.get_layout().get_fields()[0].is_integer();
-  if (deciding.size() == whole.size() && (rank == 0 || !has_padding)) return boundary;
+  std::ranges::copy_if(whole, std::back_inserter(deciding), [&](const SelectedInterval& interval) {
+    return !has_first_output || !is_late[interval.output_index];
+  });
+  return deciding;
+}
+
+uint64_t get_start_rank(Shard shard, const Intervals& deciding) {
+  return __uint128_t{count_records(deciding)} * shard.index / shard.count;
+}
+
+bool has_padding(const OutputFormat& format) {
+  return !format.is_text() && !format.get_layout().get_fields()[0].is_integer();
+}
+
+// Returns the least value of the first key field in this or a later shard, or nothing if they are
+// empty whatever late outputs have.
+Result<std::optional<std::string>> find_start_value(Shard shard, const Intervals& deciding,
+                                                    const OutputFormat& format,
+                                                    std::span<RecordLocator> locators) {
+  if (shard.index == 0) return "";
+  RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> boundary,
+                      find_field_boundary(deciding, get_start_rank(shard, deciding), locators));
   std::optional<std::string> first_value;
   for (size_t index = 0; index < deciding.size(); ++index) {
     if (boundary[index] == deciding[index].positions.end) continue;
@@ -265,10 +288,25 @@ Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& w
                         locators[deciding[index].output_index].read_first_value(boundary[index]));
     if (!first_value || value < *first_value) first_value = std::move(value);
   }
-  if (first_value && has_padding) {
+  if (first_value && has_padding(format)) {
     RS_RETURN_IF_ERROR(include_first_padding(format.get_layout().get_fields()[0], deciding,
                                              locators, *first_value));
   }
+  return first_value;
+}
+
+// Returns one position in each of `whole`.
+Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& whole,
+                                                 const OutputFormat& format,
+                                                 std::span<RecordLocator> locators,
+                                                 const std::vector<bool>& is_late) {
+  const Intervals deciding = select_deciding_intervals(whole, is_late);
+  const uint64_t rank = get_start_rank(shard, deciding);
+  if (deciding.size() == whole.size() && (rank == 0 || !has_padding(format))) {
+    return find_field_boundary(deciding, rank, locators);
+  }
+  RS_ASSIGN_OR_RETURN(const std::optional<std::string> first_value,
+                      find_start_value(shard, deciding, format, locators));
   std::vector<uint64_t> starts(whole.size());
   RS_RETURN_IF_ERROR(visit_intervals(whole, [&](size_t index) -> Status {
     const auto& [output_index, positions] = whole[index];
@@ -317,17 +355,29 @@ uint64_t count_records(std::span<const SelectedInterval> intervals) {
   return record_count;
 }
 
+Status check_selection(const RecordSelection& selection, const OutputFormat& format) {
+  return parse_conditions(selection, format).status();
+}
+
+Result<text::KeyInterval> locate_shard_keys(const RecordSelection& selection,
+                                            const OutputFormat& format,
+                                            std::span<RecordLocator> locators,
+                                            const std::vector<bool>& is_late) {
+  RS_ASSIGN_OR_RETURN(const auto conditions, parse_conditions(selection, format));
+  RS_ASSIGN_OR_RETURN(const Intervals whole, locate_keys(conditions, locators));
+  const Intervals deciding = select_deciding_intervals(whole, is_late);
+  const auto [index, count] = selection.shard.value_or(Shard());
+  RS_ASSIGN_OR_RETURN(auto begin, find_start_value({index, count}, deciding, format, locators));
+  if (!begin) return text::KeyInterval{"", ""};
+  RS_ASSIGN_OR_RETURN(auto end, find_start_value({index + 1, count}, deciding, format, locators));
+  return text::KeyInterval{*std::move(begin), std::move(end)};
+}
+
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
                                                        const OutputFormat& format,
                                                        std::span<RecordLocator> locators,
                                                        const std::vector<bool>& is_late) {
-  if (selection.shard && selection.shard->index >= selection.shard->count) {
-    return make_error(StatusCode::kInvalidArgument, "shard_index={} must be below shard_count={}",
-                      selection.shard->index, selection.shard->count);
-  }
-  RS_ASSIGN_OR_RETURN(const auto conditions,
-                      format.is_text() ? parse_conditions(selection, format.get_syntax().format)
-                                       : parse_conditions(selection, format.get_layout()));
+  RS_ASSIGN_OR_RETURN(const auto conditions, parse_conditions(selection, format));
   RS_ASSIGN_OR_RETURN(Intervals intervals, locate_keys(conditions, locators));
   if (!selection.shard) return intervals;
   return locate_shard(*selection.shard, intervals, format, locators, is_late);

@@ -10,8 +10,10 @@
 #include <vector>
 
 #include "base/status.h"
+#include "output/key_list.h"
 #include "output/record_locator.h"
 #include "sort/key_text.h"
+#include "text/key_values.h"
 
 namespace rangesort::output {
 
@@ -36,8 +38,13 @@ struct RecordSelection {
   // No value of the first key field is in two shards. Late outputs move no boundary.
   std::optional<Shard> shard;
   sort::HexPadding hex_padding = sort::HexPadding::kNul;
+  // Normalized, such as those of a shard of other outputs.
+  std::optional<text::KeyInterval> key_interval;
+  const KeyList* key_list = nullptr;  // It moves no boundary of a shard.
 
-  bool has_key() const { return from_key || to_key || prefix_key || exact_key; }
+  bool has_key() const {
+    return from_key || to_key || prefix_key || exact_key || key_interval || key_list != nullptr;
+  }
 };
 
 struct SelectedInterval {
@@ -45,12 +52,29 @@ struct SelectedInterval {
   RecordInterval positions;
 };
 
-// Returns nonempty intervals in order of output. `locators` and `is_late` have one element for each
-// output. Returns kInvalidArgument for an invalid key or shard, and if from_key is after to_key.
+// Consecutive records of one output.
+struct OutputPart {
+  size_t output_index = 0;
+  RecordInterval positions;
+  RecordInterval units;
+};
+
+// Returns the errors of locate_selection for its keys.
+Status check_selection(const RecordSelection& selection, const OutputFormat& format);
+
+// Ignores key_list. Returns nonempty intervals in order of output. `locators` and `is_late` have
+// one element for each output. Returns kInvalidArgument for an invalid key or shard, and if
+// from_key is after to_key.
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
                                                        const OutputFormat& format,
                                                        std::span<RecordLocator> locators,
                                                        const std::vector<bool>& is_late);
+
+// As above, but returns the normalized keys of the shard. Those of all shards cover every key.
+Result<text::KeyInterval> locate_shard_keys(const RecordSelection& selection,
+                                            const OutputFormat& format,
+                                            std::span<RecordLocator> locators,
+                                            const std::vector<bool>& is_late);
 
 // Calls `visit_interval` with each index of `intervals`, which are in order of output. The calls
 // for different outputs are concurrent.

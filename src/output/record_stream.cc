@@ -63,6 +63,7 @@ RecordStream::RecordStream(const OutputFiles& files, RecordInterval positions,
                            const text::RecordSyntax* row_syntax)
     : files_(files),
       positions_(positions),
+      unit_count_(positions.get_count()),
       row_syntax_(row_syntax),
       chunk_bytes_(std::min(kMaxChunkBytes, read_ahead_bytes / 2)),
       max_pending_count_(divide_rounding_up(read_ahead_bytes, chunk_bytes_)),
@@ -78,9 +79,22 @@ RecordStream::RecordStream(const OutputFiles& files, RecordInterval positions,
   }
 }
 
+void RecordStream::append_positions(RecordInterval positions) {
+  RecordInterval& last = later_positions_.empty() ? positions_ : later_positions_.back();
+  (last.end == positions.begin ? last : later_positions_.emplace_back(positions)).end =
+      positions.end;
+  read_end_ = positions_.end;
+  unit_count_ += positions.get_count();
+}
+
 Status RecordStream::start_reads() {
   while (read_position_ < read_end_ && pending_chunks_.size() < max_pending_count_) {
     RS_RETURN_IF_ERROR(start_read());
+    if (read_position_ < read_end_ || later_positions_.empty()) continue;
+    positions_ = later_positions_.front();
+    later_positions_.pop_front();
+    read_position_ = positions_.begin;
+    read_end_ = positions_.end;
   }
   return absl::OkStatus();
 }

@@ -28,7 +28,11 @@ class RecordStream {
                bool checks_last_file, const text::RecordSyntax* row_syntax = nullptr);
   RecordStream(RecordStream&&) = default;
 
-  uint64_t get_unit_count() const { return positions_.get_count(); }
+  // Continues with `positions` at the end. Requires: they follow the others, no read has started,
+  // and `checks_last_file` is false.
+  void append_positions(RecordInterval positions);
+
+  uint64_t get_unit_count() const { return unit_count_; }
 
   // Starts the reads that fit in `read_ahead_bytes`, without waiting for any.
   Status start_reads();
@@ -53,7 +57,9 @@ class RecordStream {
   Status start_read();
 
   const OutputFiles& files_;
-  const RecordInterval positions_;
+  RecordInterval positions_;  // Those of the next read.
+  std::deque<RecordInterval> later_positions_;
+  uint64_t unit_count_;
   const text::RecordSyntax* const row_syntax_;
   const uint64_t chunk_bytes_;
   const size_t max_pending_count_;

@@ -136,30 +136,34 @@ char* write_json_string(std::string_view bytes, char* output) {
 }  // namespace
 
 RowFormatter::RowFormatter(RowFormat format, const sort::RecordLayout& layout,
-                           const std::vector<sort::KeyField>& columns)
+                           const std::vector<sort::KeyField>& columns,
+                           const std::optional<sort::KeyField>& suffix)
     : format_(format),
-      record_size_(layout.get_record_size()),
+      record_size_(layout.get_record_size() + (suffix ? suffix->length : 0)),
       has_payload_(format == RowFormat::kCsv && columns.empty()),
       payload_intervals_(find_payload_intervals(layout)),
       max_row_bytes_(has_payload_ ? record_size_ * kMaxEscapeBytes + kMaxCellOverheadBytes : 0) {
   const std::vector<sort::KeyField> fields = list_table_fields(layout, columns);
-  for (const sort::KeyField& field : fields) {
-    std::string name(field.name.size() * kMaxEscapeBytes + kMaxCellOverheadBytes, '\0');
-    const char* name_end = format == RowFormat::kCsv
-                               ? write_csv_text(field.name, /*escapes_backslash=*/true, name.data())
-                               : write_json_string(field.name, name.data());
-    name.resize(name_end - name.data());
-    std::string prefix = cells_.empty() ? "" : ",";
-    if (format == RowFormat::kCsv) {
-      header_ += prefix + name;
-    } else {
-      prefix = fmt::format("{}{}:", cells_.empty() ? '{' : ',', name);
-    }
-    max_row_bytes_ += prefix.size() + field.length * kMaxEscapeBytes + kMaxCellOverheadBytes;
-    cells_.push_back({field, std::move(prefix)});
-  }
+  for (const sort::KeyField& field : fields) cells_.push_back(add_column(field));
   if (has_payload_) header_ += "," + make_unused_name("payload", fields);
+  if (suffix) suffix_cell_ = add_column(*suffix);
   if (format == RowFormat::kCsv) header_ += '\n';
+}
+
+RowFormatter::Cell RowFormatter::add_column(const sort::KeyField& field) {
+  std::string name(field.name.size() * kMaxEscapeBytes + kMaxCellOverheadBytes, '\0');
+  const char* name_end = format_ == RowFormat::kCsv
+                             ? write_csv_text(field.name, /*escapes_backslash=*/true, name.data())
+                             : write_json_string(field.name, name.data());
+  name.resize(name_end - name.data());
+  std::string prefix = cells_.empty() ? "" : ",";
+  if (format_ == RowFormat::kCsv) {
+    header_ += prefix + name;
+  } else {
+    prefix = fmt::format("{}{}:", cells_.empty() ? '{' : ',', name);
+  }
+  max_row_bytes_ += prefix.size() + field.length * kMaxEscapeBytes + kMaxCellOverheadBytes;
+  return {field, std::move(prefix)};
 }
 
 std::vector<RowFormatter::ByteInterval> RowFormatter::find_payload_intervals(
@@ -208,6 +212,10 @@ size_t RowFormatter::write_rows(std::span<const std::byte> records, std::string&
       }
       *output++ = ',';
       output = write_csv_text(remove_padding(payload, '\0'), /*escapes_backslash=*/true, output);
+    }
+    if (suffix_cell_) {
+      output =
+          write_cell(suffix_cell_->field, records.data(), write_text(suffix_cell_->prefix, output));
     }
     if (format_ == RowFormat::kJsonLines) *output++ = '}';
     // CSV readers skip an empty line.

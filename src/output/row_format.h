@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,9 +18,13 @@ enum class RowFormat : uint8_t { kCsv, kJsonLines };
 class RowFormatter {
  public:
   // A row has the key fields and `columns`. Without columns, a CSV row ends with `payload`, the
-  // record's other bytes.
+  // record's other bytes. `suffix` is a last column, whose bytes follow each record.
   RowFormatter(RowFormat format, const sort::RecordLayout& layout,
-               const std::vector<sort::KeyField>& columns);
+               const std::vector<sort::KeyField>& columns,
+               const std::optional<sort::KeyField>& suffix = std::nullopt);
+
+  // With the suffix.
+  uint32_t get_record_size() const { return record_size_; }
 
   // Returns the line that precedes the rows, with its line end, or nothing if the format has none.
   const std::string& get_header() const { return header_; }
@@ -39,11 +44,13 @@ class RowFormatter {
   };
 
   static std::vector<ByteInterval> find_payload_intervals(const sort::RecordLayout& layout);
+  Cell add_column(const sort::KeyField& field);
   char* write_cell(const sort::KeyField& field, const std::byte* record, char* output) const;
 
   RowFormat format_;
   uint32_t record_size_;
   std::vector<Cell> cells_;
+  std::optional<Cell> suffix_cell_;
   bool has_payload_;
   std::vector<ByteInterval> payload_intervals_;
   std::string header_;

@@ -22,14 +22,6 @@ bool is_null(const TextFormat& format, const KeyField& field, std::string_view v
   return format.has_quoted_fields() || field.order.type != sort::ValueType::kText;
 }
 
-// Returns the least string that is above all that start with `prefix`.
-std::optional<std::string> find_prefix_end(std::string prefix) {
-  prefix.resize(prefix.find_last_not_of('\xff') + 1);
-  if (prefix.empty()) return std::nullopt;
-  ++prefix.back();
-  return prefix;
-}
-
 std::string spell_null(const TextFormat& format) {
   return std::string(format.kind == FormatKind::kJsonLines ? kJsonNull : format.null_text);
 }
@@ -42,6 +34,13 @@ std::string quote_if_needed(const TextFormat& format, const std::string& value) 
 }
 
 }  // namespace
+
+std::optional<std::string> find_prefix_end(std::string prefix) {
+  prefix.resize(prefix.find_last_not_of('\xff') + 1);
+  if (prefix.empty()) return std::nullopt;
+  ++prefix.back();
+  return prefix;
+}
 
 Result<KeyInterval> parse_key_values(const TextFormat& format, std::string_view values,
                                      bool is_prefix) {

@@ -20,6 +20,9 @@ struct KeyInterval {
   std::optional<std::string> end;  // Absent: no key is above the interval.
 };
 
+// Returns the least string that is above all that start with `prefix`.
+std::optional<std::string> find_prefix_end(std::string prefix);
+
 // Returns the keys whose leading fields have `values`. With `is_prefix`, a last value of type text
 // need only be the start of its field. Returns kInvalidArgument naming the value.
 Result<KeyInterval> parse_key_values(const TextFormat& format, std::string_view values,

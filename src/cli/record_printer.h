@@ -1,0 +1,36 @@
+// Writes the records or the changes that `read` selects to standard output.
+#pragma once
+
+#include <vector>
+
+#include "base/status.h"
+#include "cli/commands.h"
+#include "client/change_feed.h"
+
+namespace rangesort::cli {
+
+// Its references must outlive it. A read that is refused prints nothing.
+class RecordPrinter {
+ public:
+  // With `feed`, prints its changes, and `reader` is only their description.
+  RecordPrinter(const ReadOptions& options, const output::OutputReader& reader,
+                const client::ChangeFeed* feed, const output::RecordSelection& selection)
+      : options_(options), reader_(reader), feed_(feed), selection_(selection) {}
+
+  Status print_raw_records() const;
+  // Requires: the records have a fixed width.
+  Status print_rows(output::RowFormat format, const std::vector<sort::KeyField>& columns) const;
+  // Streams one object. An error, which may follow some records, is also its `error` member.
+  Status print_json(const client::OutputUrls& urls) const;
+
+ private:
+  Result<output::ChangeEncoding> choose_raw_encoding() const;
+  Status read_chunks(output::ChangeEncoding encoding, const output::RecordConsumer& consume) const;
+
+  const ReadOptions& options_;
+  const output::OutputReader& reader_;
+  const client::ChangeFeed* const feed_;
+  const output::RecordSelection& selection_;
+};
+
+}  // namespace rangesort::cli
