@@ -25,4 +25,13 @@ constexpr uint64_t get_max_upload_size(uint64_t buffer_bytes) {
   return capacity_bytes < kMinPartBytes ? capacity_bytes : capacity_bytes * kMaxPartCount;
 }
 
+// The least buffer that supports an object of more than one part.
+inline constexpr uint64_t kMinMultipartBufferBytes = kMinPartBytes + kMinUploadSpanBytes;
+
+// Returns the most that a range's source column takes of the buffer that they share.
+constexpr uint64_t get_source_buffer_bytes(uint64_t buffer_bytes) {
+  return std::min(buffer_bytes / 2 / kMinUploadSpanBytes * kMinUploadSpanBytes,
+                  kMinMultipartBufferBytes);
+}
+
 }  // namespace rangesort

@@ -17,8 +17,9 @@ namespace {
 constexpr int kMaxValueCount = 1 << 20;
 
 // `sort` and `submit` ignore these keys, so that they can read the file of `dataset sync`.
-constexpr std::array<std::string_view, 5> kDatasetKeys = {
-    "changed-files", "expected-interval", "identity-scope", "retention", "verify-bytes"};
+constexpr std::array<std::string_view, 6> kDatasetKeys = {"changed-files",     "corrections",
+                                                          "expected-interval", "identity-scope",
+                                                          "retention",         "verify-bytes"};
 
 std::string check_not_empty(const std::string& text) {
   return text.empty() ? "the value is empty" : "";

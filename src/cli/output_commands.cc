@@ -316,6 +316,13 @@ Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
   CommandOptions ranges_options = options;
   ranges_options.read.memory_bytes = UINT64_MAX;  // It merges nothing.
   RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, ranges_options));
+  for (const output::OutputReader::Output& output : reader.get_outputs()) {
+    if (output.manifest.retracted_sources.empty()) continue;
+    return make_path_error(StatusCode::kInvalidArgument, output.url,
+                           "the range files of output={} hold record_count={} that are retracted: "
+                           "use `read`, or first run `dataset compact` or `dataset export`",
+                           output.url, output.manifest.count_retracted_records());
+  }
   RS_RETURN_IF_ERROR(urls.explain_error(reader.check_files()));
   if (options.client.json) {
     print_ranges_json(urls, reader);

@@ -36,6 +36,12 @@ Result<proto::IdentityScope> parse_identity_scope(const std::string& text) {
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not dataset or partition", text);
 }
 
+Result<proto::CorrectionMethod> parse_correction_method(const std::string& text) {
+  if (text == "retract") return proto::CORRECTION_RETRACT;
+  if (text == "rebuild") return proto::CORRECTION_REBUILD;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not retract or rebuild", text);
+}
+
 void declare_change_policy(OptionSet& set, CommandOptions& options) {
   set.add_value({"--changed-files", "refuse|replace",
                  "For new content at a sorted URL (default refuse: pending)"},
@@ -187,6 +193,9 @@ void declare_dataset_settings(OptionSet& set, CommandOptions& options) {
   set.add_value({"--identity-scope", "dataset|partition",
                  "Setting: where equal files are sorted once (at first dataset)"},
                 sync.identity_scope, parse_identity_scope);
+  set.add_value({"--corrections", "retract|rebuild",
+                 "Setting: omit old records by a source column, or sort again (at first retract)"},
+                sync.correction_method, parse_correction_method);
   set.add_value({"--expected-interval", "DURATION", "Setting: time between two partitions"},
                 sync.expected_interval_ms, parse_duration_ms);
   set.add_value({"--retention", "DURATION", "Setting: time until `dataset vacuum` (at first 168h)"},

@@ -241,6 +241,12 @@ Status OutputUrls::add_named_url(const OutputQuery& query, const std::string& te
     for (const dataset::SelectedOutput& member : *members) {
       RS_RETURN_IF_ERROR(
           check_pin(path, pin, format_pin(member.entry->job_id(), member.entry->commit_unix_ms())));
+      if (pin.empty() || version || member.entry->retracted_sources().empty()) continue;
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "output={} was replaced in part by a retraction, and its URL pins no version; "
+          "discard the results of all shards, and list the outputs again",
+          path);
     }
     // Otherwise it is a directory of partitions, or a partition without an output of its name.
     has_only_named_outputs_ &=

@@ -21,6 +21,7 @@
 #include "output/listed_files.h"
 #include "output/manifest.h"
 #include "output/publication.h"
+#include "output/source_column.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
@@ -271,6 +272,15 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::OutputStorage& storag
         if (!status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
         is_range_intact = status.ok();
       }
+    }
+    if (const proto::SourceColumnFile& column = accepted.sources();
+        is_range_intact && !column.url().empty()) {
+      RS_ASSIGN_OR_RETURN(is_range_intact,
+                          is_intact(storage, job, files,
+                                    {.url = column.url(),
+                                     .size_bytes = output::get_source_column_bytes(
+                                         column.record_count(), column.source_count()),
+                                     .version = column.version()}));
     }
     if (!is_range_intact) damaged_indexes.push_back(range_index);
   }

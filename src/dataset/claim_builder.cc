@@ -8,10 +8,12 @@
 #include "dataset/file_repair.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 
 namespace rangesort::dataset {
@@ -77,6 +79,10 @@ class ClaimBuilder {
     options.is_own_holder_present = [&](const ContentHolder& holder) {
       return !planned_hashes.contains(holder.source_hash);
     };
+    // Only with a planned retraction is the output one that earlier releases refuse.
+    options.retracts_by_index = [&](const SourceKey& key) {
+      return planned_hashes.contains(hash_source_id(make_source_id(key.first, key.second)));
+    };
     for (const proto::Retraction& retraction : transaction_.planned_retractions()) {
       planned_hashes.insert(hash_source_id(retraction.source()));
       if (is_correction(retraction)) continue;
@@ -131,21 +137,46 @@ class ClaimBuilder {
                            next->url, transaction_.output_path());
   }
 
+  void add_to_column(const proto::SourceId& source, const proto::SourceFile& file) {
+    if (job_.request().stores_sources() && proto::count_file_records(file, job_.request()) > 0) {
+      append_source(source, file.digest().checksum(), *draft_.claim.mutable_source_column());
+    }
+  }
+
   // Moves the files into the rows.
   void add_rows(const std::vector<bool>& is_kept) {
     lookup_.files = std::vector<FileFacts>();
     std::vector<uint32_t> row_indexes(files_.size());
+    const auto add_sorted_row = [&](size_t index) {
+      row_indexes[index] = draft_.table.rows_size();
+      *draft_.table.add_rows() =
+          make_source_row(std::move(files_[index]), verdicts_[index], job_.request());
+    };
+    std::vector<size_t> empty_indexes;
     for (size_t index = 0; index < files_.size(); ++index) {
       const Verdict& verdict = verdicts_[index];
       const bool has_records = !provenance::has_no_records(files_[index]);
       if (index < pinned_count_ && has_records && !is_kept[index] && !verdict.is_sorted()) {
         draft_.dropped_urls.push_back(files_[index].url());
       }
+      if (is_kept[index]) {
+        // A retraction takes the source's checksum from its row.
+        add_to_column(
+            verdict.source->row.file().has_digest() ? verdict.source->id : proto::SourceId(),
+            files_[index]);
+      }
       if (!verdict.is_sorted()) continue;
-      row_indexes[index] = draft_.table.rows_size();
-      *draft_.table.add_rows() = make_source_row(std::move(files_[index]), verdict, job_.request());
-      draft_.has_new_records |= has_records;
+      if (!has_records) {
+        empty_indexes.push_back(index);
+        continue;
+      }
+      add_to_column(make_source_id(transaction_.transaction_id(), draft_.table.rows_size()),
+                    files_[index]);
+      add_sorted_row(index);
+      draft_.has_new_records = true;
     }
+    // They would divide the column's spans.
+    std::ranges::for_each(empty_indexes, add_sorted_row);
     // The order of the aliases is the same before and after the job has dropped them.
     std::vector<proto::SourceRow> aliases;
     for (size_t index = 0; index < files_.size(); ++index) {

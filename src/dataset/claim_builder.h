@@ -11,7 +11,7 @@
 namespace rangesort::dataset {
 
 struct ClaimDraft {
-  proto::Claim claim;  // Without its table.
+  proto::Claim claim;  // Without its table, for which its column has the transaction's id.
   proto::SourceTable table;
   std::vector<std::string> dropped_urls;  // Of the pinned files that the output must not hold.
   bool has_new_records = false;
@@ -20,6 +20,10 @@ struct ClaimDraft {
 // Whether a planned retraction is the result of classifying a file, which a claim does again.
 inline bool is_correction(const proto::Retraction& retraction) {
   return retraction.kind() == proto::Retraction::REPLACED && !retraction.is_abandoned();
+}
+
+inline bool is_revision(const proto::Transaction& transaction) {
+  return !transaction.superseded_paths().empty() || !transaction.planned_retractions().empty();
 }
 
 // New content comes last among equal keys, so only a partition's last output can take it.

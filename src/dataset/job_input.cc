@@ -60,8 +60,12 @@ Result<input::UrlExpansion> expand_members(const proto::JobRequest& request,
     RS_ASSIGN_OR_RETURN(const output::Manifest manifest, selection.read_manifest(member));
     RS_ASSIGN_OR_RETURN(input::UrlExpansion part, input::expand_url(member.url, request, budget));
     for (input::ListedOutput& output : part.outputs) {
+      output.manifest.retracted_sources = manifest.retracted_sources;
       if (output.manifest != manifest) {
         return make_error(StatusCode::kUnavailable, "output={} has just changed", member.url);
+      }
+      if (!manifest.retracted_sources.empty()) {
+        part.omissions.add_refusal(member.url, "its range files hold retracted records");
       }
       output.is_in_dataset = true;
       output::clear_file_lists(output.manifest);
@@ -126,13 +130,20 @@ Status refuse_stale_outputs(const std::string& url, const std::set<std::string>&
     RS_ASSIGN_OR_RETURN(const OutputSelection* const selection, resolver.open_dataset(*root_url));
     const std::string path = get_relative_path(*root_url, target_url);
     if (!is_path_used(selection->get_snapshot(), path)) continue;
-    const bool is_live = std::ranges::any_of(
-        selection->get_snapshot().partitions(),
-        [&](const auto& partition) { return find_live_output(partition, path) != nullptr; });
-    if (is_live && !storage::is_below_url(*root_url, input::get_root_url(url))) continue;
+    const proto::DatasetOutput* live = nullptr;
+    for (const proto::Partition& partition : selection->get_snapshot().partitions()) {
+      if (live == nullptr) live = find_live_output(partition, path);
+    }
+    std::string_view cause = "only its log says which outputs belong to";
+    if (live == nullptr) {
+      cause = "this output is not live in";
+    } else if (!live->retracted_sources().empty()) {
+      cause = "this output has records that are retracted in";
+    } else if (!storage::is_below_url(*root_url, input::get_root_url(url))) {
+      continue;
+    }
     expansion.omissions.add_refusal(
-        listed_url, "{} dataset={}; name that root, or a glob of its partitions, in --input",
-        is_live ? "only its log says which outputs belong to" : "this output is not live in",
+        listed_url, "{} dataset={}; name that root, or a glob of its partitions, in --input", cause,
         *root_url);
   }
   return {};

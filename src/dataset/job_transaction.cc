@@ -155,6 +155,12 @@ Result<ClaimResult> JobTransaction::claim_sources(const proto::JobRecord& job) {
       release_free_memory();
       RS_ASSIGN_OR_RETURN(*draft.claim.mutable_table(),
                           write_source_table(binding.root_url(), std::move(draft.table)));
+      if (draft.claim.has_source_column()) {
+        for (proto::SourceSpan& span : *draft.claim.mutable_source_column()->mutable_spans()) {
+          if (span.table_id() == binding.transaction_id())
+            span.set_table_id(draft.claim.table().table_id());
+        }
+      }
     }
     // The engine refuses an empty first output unless it is requested.
     const bool needs_output =

@@ -128,7 +128,9 @@ std::vector<std::string> OutputSelection::list_warnings(bool has_outputs) const 
     std::vector<std::string> problems = describe_problems(get_snapshot(), *partition);
     if (partition->is_expired()) problems.emplace_back("it has expired, and is left out");
     for (const proto::DatasetOutput& entry : partition->outputs()) {
-      if (paths_by_partition_.at(partition->name()).contains(entry.path())) continue;
+      if (paths_by_partition_.at(partition->name()).contains(entry.path()) ||
+          get_live_totals(entry).record_count() == 0)
+        continue;
       problems.push_back(fmt::format("its output={} is left out; read the root with --partition",
                                      storage::join_url(log_.get_root_url(), entry.path())));
     }
@@ -184,6 +186,7 @@ Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& ou
        (entry.source_column().spans().empty() ||
         (manifest->source_count == count_sources(entry.source_column()) &&
          output::sum_source_checksums(*manifest) == entry.source_column().checksum())))) {
+    if (manifest.ok()) manifest->retracted_sources = list_retracted_sources(entry);
     return manifest;
   }
   const auto describe = [](const std::string& job_id, int64_t unix_ms, uint64_t record_count,

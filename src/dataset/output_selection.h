@@ -77,6 +77,7 @@ class OutputSelection {
   bool has_distinct_sources() const;
 
   // Returns kDataLoss if the manifest is absent, or is not the one that the log has committed.
+  // The result has its retracted_sources.
   Result<output::Manifest> read_manifest(const SelectedOutput& output) const;
 
   // Reads the log again. Returns an error if vacuum has released a selected output meanwhile.

@@ -37,6 +37,15 @@ std::optional<uint32_t> find_source_index(const proto::DatasetOutput& output,
   return std::nullopt;
 }
 
+proto::SourceId get_source_id(const proto::DatasetOutput& output, uint32_t index) {
+  const proto::SourceSpan& span = *std::prev(std::ranges::upper_bound(
+      output.source_column().spans(), index, {}, &proto::SourceSpan::first_index));
+  proto::SourceId source;
+  source.set_table_id(span.table_id());
+  source.set_index(span.first_row() + index - span.first_index());
+  return source;
+}
+
 const proto::DatasetOutput* find_indexing_output(const proto::Partition& partition,
                                                  const proto::SourceId& source) {
   for (const proto::DatasetOutput& output : partition.outputs()) {
@@ -56,6 +65,15 @@ output::SourceFilter make_source_filter(
   }
   if (std::ranges::count(filter, true) == 0) filter.clear();
   return filter;
+}
+
+std::vector<output::RetractedSource> list_retracted_sources(const proto::DatasetOutput& output) {
+  std::vector<output::RetractedSource> sources;
+  for (const proto::RetractedSource& source : output.retracted_sources()) {
+    sources.push_back({source.index(), source.totals().record_count(), source.totals().checksum()});
+  }
+  std::ranges::sort(sources, {}, &output::RetractedSource::index);
+  return sources;
 }
 
 output::SourceFilter make_live_filter(const proto::DatasetOutput& output) {

@@ -5,7 +5,9 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "output/manifest.h"
 #include "output/source_column.h"
 #include "proto/dataset.pb.h"
 
@@ -21,6 +23,9 @@ void append_source(const proto::SourceId& source, uint64_t checksum, proto::Sour
 std::optional<uint32_t> find_source_index(const proto::DatasetOutput& output,
                                           const proto::SourceId& source);
 
+// Requires: `index` is below the source count.
+proto::SourceId get_source_id(const proto::DatasetOutput& output, uint32_t index);
+
 // Returns the live output from which a log entry alone can retract `source`, or null.
 const proto::DatasetOutput* find_indexing_output(const proto::Partition& partition,
                                                  const proto::SourceId& source);
@@ -30,6 +35,9 @@ const proto::DatasetOutput* find_indexing_output(const proto::Partition& partiti
 output::SourceFilter make_source_filter(
     const proto::DatasetOutput& output,
     const std::function<bool(const std::string& table_id, uint32_t row_index)>& is_omitted);
+
+// Returns them as in output::Manifest.
+std::vector<output::RetractedSource> list_retracted_sources(const proto::DatasetOutput& output);
 
 // These two leave out the retracted sources.
 output::SourceFilter make_live_filter(const proto::DatasetOutput& output);

@@ -10,6 +10,7 @@
 #include "dataset/name_conflicts.h"
 #include "dataset/range_samples.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
 #include "provenance/content_digest.h"
@@ -70,6 +71,9 @@ class SourceLookup {
       } else {
         changed_keys_.insert(entry->first);
       }
+    }
+    for (const SourceKey& key : changed_keys_) {
+      result_.sources[key].is_retractable = is_retractable(result_.sources[key]);
     }
     return find_other_urls();
   }
@@ -144,10 +148,12 @@ class SourceLookup {
     }
     if (files.empty() || options_.are_files_sorted) return {};
     std::vector<proto::SourceFile> ranges;
+    std::vector<const proto::DatasetOutput*> outputs;  // Of each of `ranges`.
     for (const proto::Partition* const partition : list_near_partitions()) {
       for (const proto::DatasetOutput& output : partition->outputs()) {
         RS_ASSIGN_OR_RETURN(auto samples, read_range_samples(view_.root_url, output));
         std::ranges::move(samples, std::back_inserter(ranges));
+        outputs.resize(ranges.size(), &output);
       }
     }
     std::vector<provenance::Source> sources;
@@ -158,13 +164,35 @@ class SourceLookup {
     const std::vector<provenance::SourceMatch> matches = provenance::match_sources(sources);
     for (size_t index = 0; index < files.size(); ++index) {
       const auto [relation, range_index] = matches[ranges.size() + index];
-      if (relation != Relation::kDifferent)
-        files[index]->overlapping_range_path = ranges[range_index].url();
+      if (relation == Relation::kDifferent) continue;
+      RS_ASSIGN_OR_RETURN(
+          const bool is_retracted,
+          has_retracted_records(*files[index]->file, *outputs[range_index], relation));
+      if (!is_retracted) files[index]->overlapping_range_path = ranges[range_index].url();
     }
     return {};
   }
 
  private:
+  // Whether a retracted source, whose records the ranges of `output` still have, explains the
+  // file's relation to one of them.
+  Result<bool> has_retracted_records(const proto::SourceFile& file,
+                                     const proto::DatasetOutput& output, Relation range_relation) {
+    if (output.retracted_sources().empty()) return false;
+    if (!retracted_rows_.contains(&output)) {
+      std::set<SourceKey> keys;
+      for (const proto::RetractedSource& source : output.retracted_sources()) {
+        keys.insert(get_source_key(get_source_id(output, source.index())));
+      }
+      RS_ASSIGN_OR_RETURN(retracted_rows_[&output], read_rows(view_.root_url, keys));
+    }
+    return std::ranges::any_of(retracted_rows_[&output], [&](const auto& entry) {
+      const Relation relation = provenance::compare_sources(file, entry.second.file());
+      return relation == Relation::kEqual ||
+             (relation != Relation::kDifferent && range_relation != Relation::kEqual);
+    });
+  }
+
   void add_partition(const proto::Partition& partition) {
     if (view_.shares_sources(partition)) shared_partitions_.push_back(&partition);
     for (const std::string& table_id : view_.list_table_ids(partition)) {
@@ -191,11 +219,16 @@ class SourceLookup {
                      .partition = partition.name(),
                      .row = row,
                      .state = state,
-                     .is_retractable = state == State::kLive &&
-                                       options_.retractable_table_ids.contains(key.first),
                      .is_foreign = partition.name() != view_.partition.name(),
                      .is_expired = partition.is_expired()};
     return entry->second;
+  }
+
+  bool is_retractable(const KnownSource& source) const {
+    return source.state == State::kLive &&
+           (options_.retractable_table_ids.contains(source.id.table_id()) ||
+            (options_.retracts_by_index(get_source_key(source.id)) &&
+             can_retract_by_index(view_.snapshot, view_.partition.name(), source.id)));
   }
 
   // A URL whose present content was read counts for that content, and not for its last row.
@@ -291,6 +324,7 @@ class SourceLookup {
   absl::flat_hash_map<SourceKey, State> states_;  // Of the sources that are or will be retracted.
   absl::flat_hash_set<std::string> claimed_table_ids_;
   std::set<SourceKey> changed_keys_;  // Of the previous sources whose URLs have other content.
+  std::map<const proto::DatasetOutput*, std::map<SourceKey, proto::SourceRow>> retracted_rows_;
 };
 
 // An orphaned file is known by its content in every partition. Its URL stands for it in its own

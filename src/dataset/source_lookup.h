@@ -25,6 +25,8 @@ inline SourceKey get_source_key(const proto::SourceId& source) {
 // What the transaction that sorts the files does to its partition.
 struct LookupOptions {
   std::set<std::string> retractable_table_ids;
+  // Likewise for a source of any partition, if its output's source column permits it.
+  std::function<bool(const SourceKey&)> retracts_by_index = [](const SourceKey&) { return false; };
   std::set<SourceKey> withdrawn_sources;
   // A file of the partition itself keeps no source alive once it is renamed or removed. One of
   // another partition does, since that may be archived.

@@ -20,10 +20,13 @@ class DecodedBatch final : public Batch {
  public:
   DecodedBatch(Shape shape, std::span<std::byte> memory)
       : Batch(std::move(shape)),
-        free_space_(take_prefix(memory, get_capacity() * shape_.record_size)),
-        unused_memory_(memory),
         slices_(shape_.run_names.size()),
-        is_allocated_(shape_.run_names.size()) {}
+        is_allocated_(shape_.run_names.size()) {
+    allocate_source_offsets(get_capacity(), memory);
+    window_start_ = memory.data();
+    free_space_ = take_prefix(memory, get_capacity() * shape_.record_size);
+    unused_memory_ = memory;
+  }
 
   Status start_slice(uint32_t run_id, std::span<const uint64_t> window_ends) override {
     const uint64_t record_count = window_ends.back();
@@ -52,9 +55,13 @@ class DecodedBatch final : public Batch {
                      const run::BlockAddress& address, uint64_t record_offset,
                      std::span<std::byte> workspace) override {
     const std::span<std::byte> output = slices_[run_id].subspan(record_offset * shape_.record_size);
-    return run::decode_block(block, shape_.record_size, address, output, workspace,
-                             run::Destination::kMemory)
-        .status();
+    RS_ASSIGN_OR_RETURN(const run::BlockHeader header,
+                        run::decode_block(block, shape_.record_size, address, output, workspace,
+                                          run::Destination::kMemory));
+    store_source_offsets(block, header, /*first_row=*/0, header.record_count, run_id,
+                         (slices_[run_id].data() - window_start_) / shape_.record_size,
+                         record_offset);
+    return {};
   }
 
   uint64_t count_records(size_t) const override {
@@ -64,7 +71,8 @@ class DecodedBatch final : public Batch {
   uint64_t get_capacity() const { return get_record_count() + shape_.max_count_error; }
 
   std::span<std::byte> free_space_;
-  const std::span<std::byte> unused_memory_;
+  const std::byte* window_start_ = nullptr;
+  std::span<std::byte> unused_memory_;
   std::vector<std::span<std::byte>> slices_;
   std::vector<bool> is_allocated_;
 };
@@ -75,8 +83,9 @@ class StoredBatch final : public Batch {
  public:
   StoredBatch(Shape shape, std::span<std::byte> memory)
       : Batch(std::move(shape)), slices_(shape_.run_names.size()) {
-    const size_t window_bytes =
-        (std::ranges::max(shape_.record_counts) + shape_.max_count_error) * shape_.record_size;
+    const uint64_t capacity = std::ranges::max(shape_.record_counts) + shape_.max_count_error;
+    allocate_source_offsets(capacity, memory);
+    const size_t window_bytes = capacity * shape_.record_size;
     RS_CHECK(window_bytes <= memory.size());
     window_memory_ = memory.last(window_bytes);
     free_space_ = memory.first(memory.size() - window_bytes);
@@ -104,6 +113,7 @@ class StoredBatch final : public Batch {
   Result<SliceList> read_window(size_t window_index, std::span<std::byte> workspace) override {
     SliceList result;
     result.reserve(slices_.size());
+    std::ranges::fill(source_offsets_, nullptr);
     std::span<std::byte> free_space = window_memory_;
     for (Slice& slice : slices_) {
       const uint64_t begin = slice.get_window_begin(window_index);
@@ -167,8 +177,10 @@ class StoredBatch final : public Batch {
 
   // Fills `output` with the records of `slice` from `record_offset`.
   Status decode_records(Slice& slice, uint64_t record_offset, std::span<std::byte> output,
-                        std::span<std::byte> workspace) const {
+                        std::span<std::byte> workspace) {
     const size_t record_size = shape_.record_size;
+    const uint64_t first_offset = record_offset;
+    const uint64_t slice_offset = (output.data() - window_memory_.data()) / record_size;
     if (record_offset < slice.cursor_offset) {
       slice.cursor = slice.first;
       slice.cursor_offset = 0;
@@ -188,6 +200,9 @@ class StoredBatch final : public Batch {
       RS_RETURN_IF_ERROR(run::decode_verified_records(
           {bytes, header.block_bytes}, header, record_size, record_offset - slice.cursor_offset,
           part, workspace, run::Destination::kMemory));
+      store_source_offsets({bytes, header.block_bytes}, header, record_offset - slice.cursor_offset,
+                           part.size() / record_size, &slice - slices_.data(), slice_offset,
+                           record_offset - first_offset);
       record_offset = end_offset;
     }
     return {};
@@ -206,6 +221,28 @@ Batch::Batch(Shape shape)
     : shape_(std::move(shape)),
       record_count_(std::reduce(shape_.record_counts.begin(), shape_.record_counts.end())),
       delivered_runs_(shape_.run_names.size()) {}
+
+void Batch::allocate_source_offsets(uint64_t record_count, std::span<std::byte>& memory) {
+  if (!shape_.keeps_source_offsets) return;
+  source_offsets_.resize(shape_.run_names.size());
+  offset_memory_ = reinterpret_cast<uint32_t*>(
+      take_prefix(memory, round_up(record_count * sizeof(uint32_t), kSourceOffsetAlignment))
+          .data());
+}
+
+// Most runs have one file, and their memory for offsets is never touched.
+void Batch::store_source_offsets(std::span<const std::byte> block, const run::BlockHeader& header,
+                                 size_t first_row, size_t record_count, uint32_t run_id,
+                                 uint64_t slice_offset, uint64_t record_offset) {
+  if (!shape_.keeps_source_offsets) return;
+  uint32_t*& offsets = source_offsets_[run_id];
+  if (offsets == nullptr) {
+    if (header.source_offset_bytes == 0) return;
+    offsets = offset_memory_ + slice_offset;
+    std::fill_n(offsets, record_offset, 0);
+  }
+  run::decode_source_offsets(block, header, first_row, {offsets + record_offset, record_count});
+}
 
 std::unique_ptr<Batch> Batch::create(Shape shape, std::span<std::byte> memory) {
   if (shape.record_counts.size() > 1)

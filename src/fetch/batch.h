@@ -27,10 +27,15 @@ class Batch {
         0;  // 1 for rows, whose bytes count as records; see sort/record_format.h.
     std::vector<uint64_t> record_counts;  // By window; at least one.
     uint64_t max_count_error = 0;         // Of each of them, and of their sum.
+    // Each record of a window then takes four more bytes of the memory. Not for rows.
+    bool keeps_source_offsets = false;
   };
 
   // What a batch of several windows needs for each window of each run, besides the blocks.
   static constexpr size_t kBytesPerSlice = 24;
+
+  // The memory for source offsets is rounded up to this.
+  static constexpr size_t kSourceOffsetAlignment = 64;
 
   // `memory` is 8-byte aligned, holds the largest window with its error, and outlives the batch.
   static std::unique_ptr<Batch> create(Shape shape, std::span<std::byte> memory);
@@ -68,6 +73,12 @@ class Batch {
   // kCodecWorkspaceBytes.
   virtual Result<SliceList> read_window(size_t window_index, std::span<std::byte> workspace) = 0;
 
+  // Returns the source offsets of a run's slice in the last window that was read, or null if they
+  // are all 0 or are not kept.
+  const uint32_t* get_source_offsets(uint32_t run_id) const {
+    return source_offsets_.empty() ? nullptr : source_offsets_[run_id];
+  }
+
   // Returns memory that the batch does not need. Requires: check_record_counts has succeeded.
   virtual std::span<std::byte> get_unused_memory() const = 0;
 
@@ -78,10 +89,20 @@ class Batch {
                              const run::BlockAddress& address, uint64_t record_offset,
                              std::span<std::byte> workspace) = 0;
 
+  // Takes the memory for the source offsets of `record_count` records, if they are kept.
+  void allocate_source_offsets(uint64_t record_count, std::span<std::byte>& memory);
+  // Decodes the offsets of `record_count` records from a block's `first_row`. They follow
+  // `record_offset` earlier ones of a slice, which follows `slice_offset` records in memory.
+  void store_source_offsets(std::span<const std::byte> block, const run::BlockHeader& header,
+                            size_t first_row, size_t record_count, uint32_t run_id,
+                            uint64_t slice_offset, uint64_t record_offset);
+
   const Shape shape_;
+  std::vector<uint32_t*> source_offsets_;  // By run id.
 
  private:
   const uint64_t record_count_;
+  uint32_t* offset_memory_ = nullptr;
   DeliveredRuns delivered_runs_;
   uint64_t received_count_ = 0;
 };

@@ -108,6 +108,15 @@ struct RejectedRecords {
   bool operator==(const RejectedRecords&) const = default;
 };
 
+// As proto::RetractedSource.
+struct RetractedSource {
+  uint32_t index = 0;
+  uint64_t record_count = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const RetractedSource&) const = default;
+};
+
 // The ranges consist of units: records of fixed width, or the bytes of text.
 struct Manifest {
   std::string job_id;
@@ -138,9 +147,17 @@ struct Manifest {
   RejectedRecords rejected;
   uint32_t source_count = 0;   // 0 if there is no source column.
   uint64_t max_row_bytes = 0;  // Only of text; see sort/row.h.
+  // Not in the file: a dataset's log supplies them, in order of index. The totals above include
+  // them.
+  std::vector<RetractedSource> retracted_sources;
 
   uint64_t count_units(const ManifestRange& range) const {
     return text ? range.content_bytes : range.record_count;
+  }
+  uint64_t count_retracted_records() const {
+    uint64_t count = 0;
+    for (const RetractedSource& source : retracted_sources) count += source.record_count;
+    return count;
   }
   bool is_compressed() const { return compression != proto::COMPRESSION_NONE; }
   bool has_block_checksums() const { return block_record_count != 0; }

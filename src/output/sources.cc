@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/file_version.h"
 #include "output/input_list.h"
@@ -22,7 +23,11 @@ constexpr int kMaxGenerationCount = 400;
 
 class SourceReader {
  public:
-  explicit SourceReader(OutputSources& sources) : sources_(sources) {}
+  SourceReader(std::span<const RetractedSource> retracted_sources, OutputSources& sources)
+      : sources_(sources) {
+    for (const RetractedSource& source : retracted_sources)
+      retracted_checksums_.insert(source.checksum);
+  }
 
   Status add_output(const std::string& output_url, const Manifest& manifest, int generation) {
     RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
@@ -105,7 +110,8 @@ class SourceReader {
 
   Status add_source(proto::SourceFile source) {
     RS_RETURN_IF_ERROR(count_entry(source.url()));
-    if (source.size_bytes() > 0) sources_.files.push_back(std::move(source));
+    if (source.size_bytes() > 0 && !retracted_checksums_.extract(source.digest().checksum()))
+      sources_.files.push_back(std::move(source));
     return absl::OkStatus();
   }
 
@@ -118,6 +124,7 @@ class SourceReader {
   }
 
   OutputSources& sources_;
+  std::multiset<uint64_t> retracted_checksums_;  // Each stands for one source.
   uint64_t list_bytes_ = 0;
 };
 
@@ -125,7 +132,8 @@ class SourceReader {
 
 Result<OutputSources> read_sources(const std::string& output_url, const Manifest& manifest) {
   OutputSources sources{.output_url = output_url};
-  RS_RETURN_IF_ERROR(SourceReader(sources).add_output(output_url, manifest, /*generation=*/0));
+  RS_RETURN_IF_ERROR(SourceReader(manifest.retracted_sources, sources)
+                         .add_output(output_url, manifest, /*generation=*/0));
   return sources;
 }
 

@@ -18,7 +18,7 @@ namespace rangesort::output {
 
 struct OutputSources {
   std::string output_url;
-  std::vector<proto::SourceFile> files;  // None is empty.
+  std::vector<proto::SourceFile> files;  // None is empty or retracted.
   // Earlier outputs whose sources cannot be found. Their range files stand in for them in `files`.
   std::vector<std::string> unknown_urls;
   // Indexes in `files` at which the sources of another job start. Release 1.0 did not compare them.

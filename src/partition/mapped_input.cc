@@ -1,11 +1,14 @@
 #include "partition/mapped_input.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "partition/identity_hash.h"
 #include "partition/splits.h"
 #include "proto/input_file.h"
 #include "proto/persistent_state.h"
+#include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
 
 namespace rangesort::partition {
@@ -20,6 +23,30 @@ proto::ContentDigest make_range_digest(const proto::JobRequest& request,
     digest.set_identity_checksum(file.checksum());
   }
   return digest;
+}
+
+// A source is a file with records. `last_file_index` is that of the last one so far.
+void add_sources(const proto::JobRecord& job, const proto::Split& split,
+                 std::optional<uint32_t>& last_file_index, RankedRuns& runs) {
+  const proto::MappedSplit& result = job.mapped_splits().at(split.id());
+  if (result.runs().empty()) return;
+  // Only a split of one file can continue its predecessor's.
+  if (std::exchange(last_file_index, split.first_file_index()) == split.first_file_index())
+    --runs.source_count;
+  std::vector<uint64_t> source_ends;  // In records from the split's start.
+  for (const proto::MappedSplit unpacked = proto::unpack_contents(result);
+       const proto::MappedSplit::Content& content : unpacked.contents()) {
+    const uint64_t count = proto::count_file_records(content, job.request());
+    if (count > 0) source_ends.push_back((source_ends.empty() ? 0 : source_ends.back()) + count);
+  }
+  uint64_t first_record_index = 0;
+  for (const proto::RunSummary& run : result.runs()) {
+    runs.first_source_indexes.push_back(
+        runs.source_count +
+        (std::ranges::upper_bound(source_ends, first_record_index) - source_ends.begin()));
+    first_record_index += run.record_count();
+  }
+  runs.source_count += source_ends.size();
 }
 
 }  // namespace
@@ -91,6 +118,7 @@ void visit_mapped_files(const proto::JobRecord& job,
 RankedRuns rank_runs(const proto::JobRecord& job) {
   RankedRuns runs{.external_runs = list_external_runs(job)};
   IdentityHash hash(job.run_set_id());
+  std::optional<uint32_t> last_file_index;
   auto external = runs.external_runs.begin();
   const auto add_external_runs = [&](uint32_t end_file_index) {
     for (; external != runs.external_runs.end() && external->first_file_index < end_file_index;
@@ -104,6 +132,7 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
   };
   for (const proto::Split& split : job.splits()) {
     add_external_runs(split.first_file_index());
+    if (job.request().stores_sources()) add_sources(job, split, last_file_index, runs);
     for (const proto::RunSummary& run : job.mapped_splits().at(split.id()).runs()) {
       runs.names.push_back(run.name());
       runs.unit_count += job.request().has_text_format() ? run.row_bytes() : run.record_count();

@@ -29,6 +29,9 @@ struct RankedRuns {
   uint64_t unit_count = 0;
   uint64_t max_row_bytes = 0;
   uint64_t seal_hash = 0;  // Equal hashes give equal range files for equal ranges.
+  // These two are as in RunRanks. The names determine them.
+  std::vector<uint32_t> first_source_indexes;
+  uint32_t source_count = 0;
 };
 
 // Requires: every split has a result.

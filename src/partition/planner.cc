@@ -125,24 +125,29 @@ uint64_t find_median(std::vector<WorkerCapacity> workers,
   return get_value(*middle);
 }
 
-// As compute_equal_share, with the encoder's workspace in the output buffer.
+// As compute_equal_share, with the encoder's workspace in the output buffer. That also grows until
+// its share for a source column leaves the range as many parts as it had.
 TaskMemory compute_task_memory(uint64_t arena_bytes, uint64_t task_count,
-                               proto::Compression output_compression) {
-  const uint64_t encoder_bytes =
-      output_compression == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
+                               const proto::JobRequest& request) {
   const TaskMemory share = compute_equal_share(arena_bytes, task_count);
-  return {share.memory_bytes - encoder_bytes, share.output_buffer_bytes + encoder_bytes};
+  uint64_t buffer_bytes = share.output_buffer_bytes;
+  if (request.stores_sources()) {
+    buffer_bytes = std::max(buffer_bytes, 2 * std::min(buffer_bytes, kMinMultipartBufferBytes));
+  }
+  if (request.compression() != proto::COMPRESSION_NONE) buffer_bytes += kEncoderWorkspaceBytes;
+  return {share.memory_bytes + share.output_buffer_bytes - buffer_bytes, buffer_bytes};
 }
 
-uint64_t get_max_s3_range_bytes(proto::Compression compression, uint64_t output_buffer_bytes) {
-  return compression == proto::COMPRESSION_NONE
-             ? get_max_upload_size(output_buffer_bytes)
-             : get_max_content_bytes(
-                   get_max_upload_size(output_buffer_bytes - kEncoderWorkspaceBytes));
+uint64_t get_max_s3_range_bytes(const proto::JobRequest& request, uint64_t buffer_bytes) {
+  const bool is_compressed = request.compression() != proto::COMPRESSION_NONE;
+  if (is_compressed) buffer_bytes -= kEncoderWorkspaceBytes;
+  if (request.stores_sources()) buffer_bytes -= get_source_buffer_bytes(buffer_bytes);
+  const uint64_t file_bytes = get_max_upload_size(buffer_bytes);
+  return is_compressed ? get_max_content_bytes(file_bytes) : file_bytes;
 }
 
 ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
-                             proto::Compression output_compression, uint64_t input_bytes) {
+                             const proto::JobRequest& request, uint64_t input_bytes) {
   // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
@@ -160,7 +165,7 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
     return compute_task_memory(compute_memory_layout(worker.memory_bytes, 1).arena_bytes,
-                               count_slots(worker), output_compression);
+                               count_slots(worker), request);
   };
   const uint64_t median_slot_bytes =
       find_median(workers, [&](const auto& worker) { return compute_slot(worker).memory_bytes; });
@@ -222,7 +227,9 @@ uint64_t choose_merge_fan_in(uint64_t record_count, const sort::RecordFormat& fo
   const uint64_t chunk_count =
       divide_rounding_up(record_count, get_chunk_units(sort_bytes, format));
   const uint64_t window_count = choose_window_count(
-      record_count, get_window_capacity(slot_bytes, record_size, format.get_key_size(), 0), format);
+      record_count,
+      get_window_capacity(slot_bytes, format.get_window_unit_size(), format.get_key_size(), 0),
+      format);
   const uint64_t slice_bytes =
       std::max<uint64_t>(record_count * record_size / chunk_count / window_count, 1);
   const uint64_t max_run_count = slot_bytes / 8 / (kMergeBytesPerRun + format.get_key_size());
@@ -313,8 +320,7 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, const Reco
   }
   uint64_t min_count = 1;
   if (is_s3_url(request.output_url())) {
-    const uint64_t max_file_bytes =
-        get_max_s3_range_bytes(request.compression(), cluster.output_buffer_bytes);
+    const uint64_t max_file_bytes = get_max_s3_range_bytes(request, cluster.output_buffer_bytes);
     // Ranges of few records may have twice the mean size.
     if (input_bytes > max_file_bytes) min_count = 2 * input_bytes / max_file_bytes + 1;
     if (requested_count != 0 && requested_count < min_count) {
@@ -356,9 +362,9 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
   const auto [record_count, input_bytes, run_count, stored_bytes, max_row_bytes, external_runs] =
       totals;
   const uint32_t record_size = format.get_unit_size();
-  uint64_t window_capacity =
-      get_window_capacity(cluster.slot_bytes, record_size, format.get_key_size(), run_count);
-  if (window_capacity * record_size < cluster.slot_bytes / 2) {
+  uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, format.get_window_unit_size(),
+                                                 format.get_key_size(), run_count);
+  if (window_capacity * format.get_window_unit_size() < cluster.slot_bytes / 2) {
     return make_error(StatusCode::kInvalidArgument,
                       "input_bytes={} needs run_count={}, more than worker memory={} can merge: "
                       "raise --memory or lower --threads",
@@ -431,7 +437,7 @@ bool keeps_plan(const proto::JobRecord& job) {
 
 ClusterCapacity get_capacity(const proto::JobRecord& job,
                              const std::vector<WorkerCapacity>& workers, bool is_planned) {
-  ClusterCapacity cluster = sum_capacity(workers, job.request().compression(), job.input_bytes());
+  ClusterCapacity cluster = sum_capacity(workers, job.request(), job.input_bytes());
   if (is_planned) {
     cluster.slot_bytes = job.plan().slot_bytes();
     cluster.output_buffer_bytes = job.plan().output_buffer_bytes();
@@ -538,15 +544,15 @@ std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
                                            const sort::RecordFormat& format, uint64_t arena_bytes,
                                            uint64_t run_count) {
   const proto::JobRequest& request = job.request();
-  const TaskMemory memory = compute_task_memory(arena_bytes, 1, request.compression());
+  const TaskMemory memory = compute_task_memory(arena_bytes, 1, request);
   proto::Plan plan = job.plan();
   plan.set_slot_bytes(std::min(plan.slot_bytes(), memory.memory_bytes));
   plan.set_output_buffer_bytes(memory.output_buffer_bytes);
   plan.set_min_worker_memory_bytes(
       find_min_worker_memory(plan.slot_bytes() + plan.output_buffer_bytes()));
-  plan.set_window_capacity(std::min(plan.window_capacity(),
-                                    get_window_capacity(plan.slot_bytes(), format.get_unit_size(),
-                                                        format.get_key_size(), run_count)));
+  plan.set_window_capacity(std::min(
+      plan.window_capacity(), get_window_capacity(plan.slot_bytes(), format.get_window_unit_size(),
+                                                  format.get_key_size(), run_count)));
   if (!can_merge_rows(plan.max_row_bytes(), plan.slot_bytes(), plan.window_capacity()) ||
       !list_external_runs(job).empty()) {
     return std::nullopt;
@@ -560,7 +566,7 @@ std::optional<proto::Plan> try_shrink_plan(const proto::JobRecord& job,
     }
     if (is_s3_url(request.output_url()) &&
         record_count * format.get_unit_size() >
-            get_max_s3_range_bytes(request.compression(), plan.output_buffer_bytes())) {
+            get_max_s3_range_bytes(request, plan.output_buffer_bytes())) {
       return std::nullopt;
     }
   }

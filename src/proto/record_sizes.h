@@ -15,6 +15,13 @@ inline RecordFormat make_record_format(const JobRequest& request) {
   return format;
 }
 
+// Also says what the job's runs store beside their records.
+inline RecordFormat make_run_format(const JobRequest& request) {
+  RecordFormat format = make_record_format(request);
+  format.set_stores_sources(request.stores_sources());
+  return format;
+}
+
 inline void set_record_format(const RecordFormat& format, JobRequest& request) {
   request.set_key(format.key());
   request.set_record_size(format.record_size());

@@ -2,6 +2,7 @@
 
 #include <lz4.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/aligned_buffer.h"
@@ -16,7 +17,8 @@ struct StoredHeader {
   uint32_t record_count : 17;
   uint32_t part_index : 15;
   uint32_t payload_bytes : 24;
-  uint32_t codec : 8;
+  uint32_t codec : 6;
+  uint32_t source_offset_bytes : 2;
 };
 static_assert(sizeof(StoredHeader) == kBlockHeaderBytes);
 
@@ -28,14 +30,33 @@ uint64_t compute_block_checksum(std::span<const std::byte> block, const BlockAdd
 // Completes the block whose payload is in `output`.
 BlockHeader write_header(size_t record_count, size_t payload_bytes, BlockCodec codec,
                          const BlockAddress& address, std::span<std::byte> output,
-                         uint16_t part_index = 0) {
-  const std::span<std::byte> block = output.first(kBlockHeaderBytes + payload_bytes);
-  StoredHeader stored = {0, static_cast<uint32_t>(record_count), part_index,
-                         static_cast<uint32_t>(payload_bytes), static_cast<uint32_t>(codec)};
+                         std::span<const std::byte> source_offsets, uint16_t part_index = 0) {
+  const std::span<std::byte> block =
+      output.first(kBlockHeaderBytes + payload_bytes + source_offsets.size());
+  std::ranges::copy(source_offsets, block.data() + kBlockHeaderBytes + payload_bytes);
+  const auto offset_bytes = static_cast<uint8_t>(source_offsets.size() / record_count);
+  StoredHeader stored = {0,
+                         static_cast<uint32_t>(record_count),
+                         part_index,
+                         static_cast<uint32_t>(payload_bytes),
+                         static_cast<uint32_t>(codec),
+                         offset_bytes};
   std::memcpy(block.data(), &stored, sizeof stored);
   stored.checksum = compute_block_checksum(block, address);
   std::memcpy(block.data(), &stored.checksum, sizeof stored.checksum);
-  return {stored.record_count, static_cast<uint32_t>(block.size()), codec, part_index};
+  return {stored.record_count, static_cast<uint32_t>(block.size()), codec, part_index,
+          offset_bytes};
+}
+
+std::span<const std::byte> get_source_offsets(std::span<const std::byte> bytes,
+                                              const BlockHeader& header) {
+  return bytes.first(header.block_bytes)
+      .last(size_t{header.record_count} * header.source_offset_bytes);
+}
+
+std::span<const std::byte> get_payload(std::span<const std::byte> bytes,
+                                       const BlockHeader& header) {
+  return {bytes.data() + kBlockHeaderBytes, get_source_offsets(bytes, header).data()};
 }
 
 // A smaller saving is not worth the time to decode.
@@ -74,27 +95,30 @@ Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_
   const uint32_t payload_bytes = stored.payload_bytes;
   const auto codec = static_cast<BlockCodec>(stored.codec);
   const uint64_t record_bytes = uint64_t{record_count} * record_size;
+  const auto offset_bytes = static_cast<uint8_t>(stored.source_offset_bytes);
+  const uint32_t block_bytes = kBlockHeaderBytes + payload_bytes + record_count * offset_bytes;
   const bool is_size_valid =
       codec == BlockCodec::kNone ? payload_bytes == record_bytes : payload_bytes < record_bytes;
   if (codec > BlockCodec::kStrong || record_bytes == 0 || record_bytes > kMaxBlockRecordBytes ||
       !is_size_valid || (codec == BlockCodec::kFast && record_size < columnar::kMinRecordSize) ||
-      (record_size > 1 && part_index > 0)) {
+      (record_size > 1 && part_index > 0) || offset_bytes > kMaxSourceOffsetBytes ||
+      block_bytes > kMaxBlockBytes) {
     return make_error(StatusCode::kDataLoss,
                       "invalid block header: record_count={} record_size={} payload_bytes={} "
                       "codec={} part_index={}",
                       record_count, record_size, payload_bytes, static_cast<int>(codec),
                       part_index);
   }
-  return BlockHeader{record_count, static_cast<uint32_t>(kBlockHeaderBytes + payload_bytes), codec,
-                     part_index};
+  return BlockHeader{record_count, block_bytes, codec, part_index, offset_bytes};
 }
 
 BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_size,
                          const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
                          std::span<std::byte> workspace, uint16_t part_index,
-                         const columnar::TablePlan& plan) {
+                         const columnar::TablePlan& plan,
+                         std::span<const std::byte> source_offsets) {
   RS_CHECK(!records.empty() && records.size() <= kMaxBlockRecordBytes);
-  RS_CHECK(output.size() >= kBlockHeaderBytes + records.size());
+  RS_CHECK(output.size() >= kBlockHeaderBytes + records.size() + source_offsets.size());
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
   size_t payload_bytes =
       compress_records(records, record_size, codec, plan,
@@ -105,7 +129,38 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
     std::memcpy(payload.data(), records.data(), payload_bytes);
   }
   return write_header(records.size() / record_size, payload_bytes, codec, address, output,
-                      part_index);
+                      source_offsets, part_index);
+}
+
+void encode_source_offsets(std::span<const uint32_t> offsets, std::vector<std::byte>& encoded) {
+  uint32_t set_bits = 0;
+  for (const uint32_t offset : offsets) set_bits |= offset;
+  RS_CHECK(set_bits <= UINT16_MAX);
+  encoded.resize(offsets.size() * (set_bits > UINT8_MAX ? 2 : set_bits > 0 ? 1 : 0));
+  std::byte* output = encoded.data();
+  if (set_bits > UINT8_MAX) {
+    for (const uint16_t offset : offsets)
+      std::memcpy(std::exchange(output, output + 2), &offset, 2);
+  } else if (set_bits > 0) {
+    for (const uint32_t offset : offsets) *output++ = static_cast<std::byte>(offset);
+  }
+}
+
+void decode_source_offsets(std::span<const std::byte> bytes, const BlockHeader& header,
+                           size_t first_row, std::span<uint32_t> offsets) {
+  const std::byte* input =
+      get_source_offsets(bytes, header).data() + first_row * header.source_offset_bytes;
+  if (header.source_offset_bytes == 0) {
+    std::ranges::fill(offsets, 0);
+  } else if (header.source_offset_bytes == 1) {
+    for (uint32_t& offset : offsets) offset = static_cast<uint32_t>(*input++);
+  } else {
+    for (uint32_t& offset : offsets) {
+      uint16_t value = 0;
+      std::memcpy(&value, std::exchange(input, input + 2), 2);
+      offset = value;
+    }
+  }
 }
 
 Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t record_size,
@@ -130,7 +185,7 @@ Status decode_verified_records(std::span<const std::byte> bytes, const BlockHead
                                std::span<std::byte> workspace, Destination destination) {
   const size_t record_bytes = size_t{header.record_count} * record_size;
   RS_CHECK(first_row * record_size + output.size() <= record_bytes);
-  std::span<const std::byte> payload = bytes.first(header.block_bytes).subspan(kBlockHeaderBytes);
+  std::span<const std::byte> payload = get_payload(bytes, header);
   if (header.codec == BlockCodec::kFast) {
     // Strided stores are slow if they miss the cache.
     workspace = workspace.first(kCodecWorkspaceBytes);
@@ -178,10 +233,11 @@ Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t
                                       const BlockAddress& address, std::span<std::byte> workspace) {
   BlockReader reader;
   RS_ASSIGN_OR_RETURN(reader.header_, verify_block(bytes, record_size, address));
-  const auto [record_count, block_bytes, codec, part_index] = reader.header_;
+  const auto [record_count, block_bytes, codec, part_index, source_offset_bytes] = reader.header_;
   reader.address_ = address;
   reader.record_size_ = record_size;
-  reader.payload_ = bytes.first(block_bytes).subspan(kBlockHeaderBytes);
+  reader.payload_ = get_payload(bytes, reader.header_);
+  reader.source_offsets_ = get_source_offsets(bytes, reader.header_);
   reader.record_buffer_ = take_prefix(workspace, kMaxBlockRecordBytes);
   reader.workspace_ = workspace.first(kCodecWorkspaceBytes);
   if (codec == BlockCodec::kNone) return reader;
@@ -214,19 +270,22 @@ BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordina
   RS_CHECK(first_row < header_.record_count && row_count <= header_.record_count - first_row);
   const BlockAddress address = {address_.run_name, begin_ordinal};
   const size_t record_bytes = row_count * record_size_;
+  const std::span<const std::byte> offsets = source_offsets_.subspan(
+      first_row * header_.source_offset_bytes, row_count * header_.source_offset_bytes);
   if (header_.codec != BlockCodec::kFast) {
     return encode_block(payload_.subspan(first_row * record_size_, record_bytes), record_size_,
-                        address, header_.codec, output, workspace_);
+                        address, header_.codec, output, workspace_, /*part_index=*/0, /*plan=*/{},
+                        offsets);
   }
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
   if (const size_t payload_bytes =
           columnar::slice_records(get_columns(), first_row, row_count,
                                   payload.first(get_max_payload_bytes(record_bytes)), workspace_)) {
-    return write_header(row_count, payload_bytes, BlockCodec::kFast, address, output);
+    return write_header(row_count, payload_bytes, BlockCodec::kFast, address, output, offsets);
   }
   columnar::decode_records(get_columns(), first_row, {payload.data(), record_size_, row_count},
                            workspace_);
-  return write_header(row_count, record_bytes, BlockCodec::kNone, address, output);
+  return write_header(row_count, record_bytes, BlockCodec::kNone, address, output, offsets);
 }
 
 }  // namespace rangesort::run

@@ -1,5 +1,6 @@
 // A block is a header followed by the possibly compressed bytes of consecutive records of one run.
-// Run files store blocks, and holders send them unchanged.
+// Run files store blocks, and holders send them unchanged. Unless they are all 0, the source
+// offsets (worker/source_offsets.h) of records of fixed width follow, in one or two bytes each.
 //
 // For rows, `record_size` is 1 and a record is a byte. Such a block holds whole rows, or a part of
 // one row that exceeds kMaxBlockRecordBytes. All parts of that row but the last have that size.
@@ -8,6 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/sizes.h"
 #include "base/status.h"
@@ -17,7 +19,9 @@ namespace rangesort::run {
 
 inline constexpr size_t kBlockHeaderBytes = 16;
 inline constexpr size_t kMaxBlockRecordBytes = 64 * kKiB;  // Before compression.
-inline constexpr size_t kMaxBlockBytes = kBlockHeaderBytes + kMaxBlockRecordBytes;
+// Only a block of one record exceeds kMaxBlockRecordBytes with its source offsets.
+inline constexpr size_t kMaxBlockBytes = kBlockHeaderBytes + kMaxBlockRecordBytes + 16;
+inline constexpr size_t kMaxSourceOffsetBytes = 2;
 // Size of the `workspace` arguments below, which must be 8-byte aligned. Their content need not be
 // preserved between calls.
 inline constexpr size_t kCodecWorkspaceBytes = columnar::get_workspace_bytes(kMaxBlockRecordBytes);
@@ -46,7 +50,8 @@ struct BlockHeader {
   uint32_t record_count = 0;  // At least 1.
   uint32_t block_bytes = 0;   // Header included; at most kMaxBlockBytes.
   BlockCodec codec = BlockCodec::kNone;
-  uint16_t part_index = 0;  // The number of earlier blocks with a part of the same row.
+  uint16_t part_index = 0;          // The number of earlier blocks with a part of the same row.
+  uint8_t source_offset_bytes = 0;  // For each record.
 };
 
 // Parses and bounds the header at the start of `bytes`, without verifying the checksum. Returns
@@ -54,12 +59,20 @@ struct BlockHeader {
 Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_t record_size);
 
 // Encodes `records` (1 record to kMaxBlockRecordBytes) into `output`, which holds at least
-// kBlockHeaderBytes + records.size(). Uses BlockCodec::kNone if `codec` saves too little. `plan`
-// is that of BlockCodec::kFast.
+// kBlockHeaderBytes + records.size() + source_offsets.size(). Uses BlockCodec::kNone if `codec`
+// saves too little. `plan` is that of BlockCodec::kFast.
 BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_size,
                          const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
                          std::span<std::byte> workspace, uint16_t part_index = 0,
-                         const columnar::TablePlan& plan = {});
+                         const columnar::TablePlan& plan = {},
+                         std::span<const std::byte> source_offsets = {});
+
+// Sets `encoded` to the `source_offsets` of encode_block.
+void encode_source_offsets(std::span<const uint32_t> offsets, std::vector<std::byte>& encoded);
+
+// Fills `offsets` with those of the records from `first_row` of a verified block.
+void decode_source_offsets(std::span<const std::byte> bytes, const BlockHeader& header,
+                           size_t first_row, std::span<uint32_t> offsets);
 
 // Returns the header of the block at the start of `bytes`, or kDataLoss if the block is truncated,
 // corrupt or not the one at `address`.
@@ -107,6 +120,7 @@ class BlockReader {
   BlockAddress address_;
   uint32_t record_size_ = 0;
   std::span<const std::byte> payload_;  // The records, unless the codec is BlockCodec::kFast.
+  std::span<const std::byte> source_offsets_;
   std::span<std::byte> record_buffer_;
   std::span<std::byte> workspace_;
 };

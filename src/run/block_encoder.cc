@@ -45,10 +45,11 @@ double BlockEncoder::probe_plan(std::span<const std::byte> records, std::span<st
 
 BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
                                          const BlockAddress& address, std::span<std::byte> output,
-                                         uint16_t part_index) {
+                                         uint16_t part_index,
+                                         std::span<const std::byte> source_offsets) {
   const auto encode_with = [&](BlockCodec codec) {
     return encode_block(records, record_size_, address, codec, output, workspace_, part_index,
-                        plan_.fields);
+                        plan_.fields, source_offsets);
   };
   // Probing at byte offsets weights blocks by size, so small blocks seldom decide for large ones.
   record_bytes_ += records.size();

@@ -29,7 +29,8 @@ class BlockEncoder {
 
   // As encode_block.
   BlockHeader encode_records(std::span<const std::byte> records, const BlockAddress& address,
-                             std::span<std::byte> output, uint16_t part_index = 0);
+                             std::span<std::byte> output, uint16_t part_index = 0,
+                             std::span<const std::byte> source_offsets = {});
 
   // Of the next block, unless that is a probe.
   BlockCodec get_codec() const { return codec_; }

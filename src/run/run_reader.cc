@@ -548,7 +548,8 @@ Status RunReader::verify_blocks(const RunPosition& lower, const RunPosition& upp
 
 // Returns the size of the block's records.
 Result<size_t> RunReader::decode_next_block(BlockBoundary& cursor, std::span<std::byte> output,
-                                            std::span<std::byte> workspace) const {
+                                            std::span<std::byte> workspace,
+                                            std::vector<uint32_t>* source_offsets) const {
   const uint32_t unit_size = plan_->format.get_unit_size();
   const std::span<std::byte> codec_workspace = take_prefix(workspace, kCodecWorkspaceBytes);
   const auto bytes =
@@ -557,15 +558,21 @@ Result<size_t> RunReader::decode_next_block(BlockBoundary& cursor, std::span<std
   const Result<BlockHeader> header =
       decode_block(bytes, unit_size, {footer_.name, cursor.ordinal}, output, codec_workspace);
   if (!header.ok()) return annotate_error(header.status());
+  if (source_offsets != nullptr) {
+    source_offsets->resize(source_offsets->size() + header->record_count);
+    decode_source_offsets(bytes, *header, 0, std::span(*source_offsets).last(header->record_count));
+  }
   cursor = {cursor.ordinal + header->record_count, cursor.file_offset + header->block_bytes};
   return size_t{header->record_count} * unit_size;
 }
 
 Result<std::span<const std::byte>> RunReader::read_next_block(
-    BlockBoundary& cursor, std::span<std::byte> output, std::span<std::byte> workspace) const {
+    BlockBoundary& cursor, std::span<std::byte> output, std::span<std::byte> workspace,
+    std::vector<uint32_t>* source_offsets) const {
   RS_CHECK(output.size() >= kMaxBlockRecordBytes);
   if (cursor == end_) return std::span<const std::byte>();
-  RS_ASSIGN_OR_RETURN(size_t size_bytes, decode_next_block(cursor, output, workspace));
+  RS_ASSIGN_OR_RETURN(size_t size_bytes,
+                      decode_next_block(cursor, output, workspace, source_offsets));
   if (!plan_->format.has_rows()) return output.first(size_bytes);
   for (const size_t row_bytes = measure_long_row(output.first(size_bytes));
        size_bytes < row_bytes;) {

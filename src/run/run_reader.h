@@ -131,9 +131,10 @@ class RunReader {
   // Decodes the block at `cursor` into `output`, which holds kMaxBlockRecordBytes, advances
   // `cursor` and returns the records, or an empty span at the end. A scan starts at
   // BlockBoundary{}. A row that exceeds a block is returned whole, so `output` must hold it too.
-  Result<std::span<const std::byte>> read_next_block(BlockBoundary& cursor,
-                                                     std::span<std::byte> output,
-                                                     std::span<std::byte> workspace) const;
+  // Appends to `source_offsets`, if given, those of records of fixed width.
+  Result<std::span<const std::byte>> read_next_block(
+      BlockBoundary& cursor, std::span<std::byte> output, std::span<std::byte> workspace,
+      std::vector<uint32_t>* source_offsets = nullptr) const;
 
  private:
   struct OpenBlock;
@@ -157,7 +158,8 @@ class RunReader {
   Result<OpenBlock> read_block_with_record(uint64_t ordinal, std::span<std::byte> workspace) const;
   Status index_rows(OpenBlock& block) const;
   Result<size_t> decode_next_block(BlockBoundary& cursor, std::span<std::byte> output,
-                                   std::span<std::byte> workspace) const;
+                                   std::span<std::byte> workspace,
+                                   std::vector<uint32_t>* source_offsets = nullptr) const;
   size_t find_partition(const sort::Cut& cut) const;
   Result<std::optional<RunPosition>> find_known_position(const sort::Cut& cut) const;
   Result<FileRange> estimate_cut_blocks(const sort::Cut& cut, std::span<std::byte> workspace) const;

@@ -21,10 +21,21 @@ bool is_trailer_costly(uint64_t trailer_bytes, uint64_t file_bytes) {
   return trailer_bytes + 48 * kKiB > file_bytes / 64;
 }
 
+size_t get_source_offset_bytes(const sort::RecordFormat& format) {
+  return format.stores_sources() && !format.has_rows() ? kMaxSourceOffsetBytes : 0;
+}
+
+// A merge of chunks holds the source offsets of their current blocks outside the task's memory.
+uint64_t get_block_capacity(const sort::RecordFormat& format) {
+  const uint64_t count =
+      kMaxBlockRecordBytes / (format.get_unit_size() + get_source_offset_bytes(format));
+  return format.stores_sources() ? std::clamp<uint64_t>(count, 1, 4096) : count;
+}
+
 // A row that just exceeds a block ends the previous one, and takes two.
 uint64_t get_max_block_count(const RunPlan& plan, uint64_t unit_count) {
   const uint64_t units_per_block =
-      kMaxBlockRecordBytes / (plan.format.has_rows() ? 3 : plan.format.get_unit_size());
+      plan.format.has_rows() ? kMaxBlockRecordBytes / 3 : get_block_capacity(plan.format);
   return std::min(unit_count, unit_count / units_per_block + plan.partition_cuts.size() + 1);
 }
 
@@ -112,10 +123,13 @@ class RunWriter {
 
   Status write_blocks(sort::RecordSource& source, std::span<std::byte> buffer) {
     const size_t record_size = plan_.format.get_layout().get_record_size();
-    const size_t capacity_bytes = buffer.size() / record_size * record_size;
+    const size_t capacity_bytes = get_block_capacity(plan_.format) * record_size;
+    buffer = buffer.first(capacity_bytes);
     size_t kept_bytes = 0;
     for (bool is_last = false; !is_last;) {
       RS_ASSIGN_OR_RETURN(const size_t count, source.read_records(buffer.subspan(kept_bytes)));
+      const std::span<const uint32_t> offsets = source.get_sources();
+      source_offsets_.insert(source_offsets_.end(), offsets.begin(), offsets.end());
       std::span<std::byte> records = buffer.first(kept_bytes + count * record_size);
       is_last = records.size() < capacity_bytes;
       RS_RETURN_IF_ERROR(check_unit_count(end_.ordinal + records.size() / record_size, is_last));
@@ -164,6 +178,11 @@ class RunWriter {
     key_index_->add_records(records, end_.ordinal);
     record_count_ += records.size() / record_size;
     record_checksum_ += sort::compute_record_checksum(records, record_size);
+    if (!source_offsets_.empty()) {
+      const auto end = source_offsets_.begin() + std::ssize(records) / record_size;
+      encode_source_offsets({source_offsets_.begin(), end}, block_source_offsets_);
+      source_offsets_.erase(source_offsets_.begin(), end);
+    }
     return write_block(records);
   }
 
@@ -222,8 +241,8 @@ class RunWriter {
   Status write_block(std::span<const std::byte> units, uint16_t part_index = 0) {
     if (units.empty()) return absl::OkStatus();
     RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
-    const BlockHeader header =
-        encoder_.encode_records(units, {options_.name, end_.ordinal}, output, part_index);
+    const BlockHeader header = encoder_.encode_records(units, {options_.name, end_.ordinal}, output,
+                                                       part_index, block_source_offsets_);
     end_.ordinal += header.record_count;
     end_.file_offset += header.block_bytes;
     const size_t entry_index = plan_.partition_cuts.size() + block_count_++;
@@ -272,6 +291,8 @@ class RunWriter {
   std::vector<BlockBoundary> heap_index_;
   std::optional<KeyIndexWriter> key_index_;
   std::unique_ptr<FileWriter> file_;
+  std::vector<uint32_t> source_offsets_;  // Of the records that are read and not written, if any.
+  std::vector<std::byte> block_source_offsets_;
   BlockBoundary end_;
   size_t cut_index_ = 0;  // The first cut whose position is unknown.
   uint64_t block_count_ = 0;
@@ -283,8 +304,9 @@ class RunWriter {
 }  // namespace
 
 uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t unit_count) {
-  const uint64_t block_bytes = unit_count * plan.format.get_unit_size() +
-                               get_max_block_count(plan, unit_count) * kBlockHeaderBytes;
+  const uint64_t block_bytes =
+      unit_count * (plan.format.get_unit_size() + get_source_offset_bytes(plan.format)) +
+      get_max_block_count(plan, unit_count) * kBlockHeaderBytes;
   return block_bytes + block_bytes / kKeyIndexSizeDivisor + sizeof(RunFooter) +
          get_index_bytes(get_max_index_entry_count(plan, unit_count));
 }

@@ -75,6 +75,7 @@ uint64_t Context::update_job(const proto::JobRecord& job, proto::LogRecord recor
   for (const auto& [index, file] : job.accepted_files()) {
     urls.push_back(file.url());
     if (file.has_block_checksums_url()) urls.push_back(file.block_checksums_url());
+    if (!file.sources().url().empty()) urls.push_back(file.sources().url());
   }
   const uint64_t sequence = append_record(std::move(record));
   if (job.accepted_files().empty()) {

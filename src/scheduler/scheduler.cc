@@ -280,7 +280,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   RS_RETURN_IF_ERROR(submission.output_status);
   const proto::JobRequest& request = submission.request;
   RS_ASSIGN_OR_RETURN(const sort::RecordFormat format,
-                      sort::RecordFormat::parse(proto::make_record_format(request)));
+                      sort::RecordFormat::parse(proto::make_run_format(request)));
   const std::vector<partition::WorkerCapacity> capacities =
       get_worker_capacities(implementation_->cluster);
   if (capacities.empty()) {

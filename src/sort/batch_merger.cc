@@ -31,7 +31,7 @@ struct Position {
   size_t slice_index;
 };
 
-class BatchMerger final : public RecordSource {
+class BatchMerger final : public TracingSource {
  public:
   BatchMerger(RecordLayout layout, std::span<const Slice> slices, std::span<std::byte> workspace)
       : layout_(std::move(layout)),
@@ -47,10 +47,13 @@ class BatchMerger final : public RecordSource {
     start_batch();
   }
 
-  Result<size_t> read_records(std::span<std::byte> output) override {
+  Result<size_t> trace_records(std::span<std::byte> output, uint32_t* origins) override {
     size_t count = 0;
     do {
-      count += sorter_->read_records(output.subspan(count * record_size_)).value();
+      count += sorter_
+                   ->trace_records(output.subspan(count * record_size_),
+                                   origins == nullptr ? nullptr : origins + count)
+                   .value();
     } while (count < output.size() / record_size_ && start_batch());
     return count;
   }
@@ -181,14 +184,14 @@ class BatchMerger final : public RecordSource {
   size_t batch_capacity_ = 0;
   std::span<Position> cuts_;             // The ends of the next batches.
   std::vector<Slice> remaining_slices_;  // The records after the current batch.
-  std::unique_ptr<RecordSource> sorter_;
+  std::unique_ptr<TracingSource> sorter_;
 };
 
 }  // namespace
 
-std::unique_ptr<RecordSource> make_batch_merger(const RecordLayout& layout,
-                                                std::span<const Slice> slices,
-                                                std::span<std::byte> workspace) {
+std::unique_ptr<TracingSource> make_batch_merger(const RecordLayout& layout,
+                                                 std::span<const Slice> slices,
+                                                 std::span<std::byte> workspace) {
   return std::make_unique<BatchMerger>(layout, slices, workspace);
 }
 

@@ -39,9 +39,10 @@ class OrderChecker {
   // As compute_record_checksum, but stops before a record whose key is below its predecessor's.
   OrderedChecksum compute_checksum(std::span<const std::byte> records) const;
 
- private:
+  // Returns the offset of that record, or the size of `records`.
   size_t find_inversion_offset(std::span<const std::byte> records) const;
 
+ private:
   uint32_t record_size_;
   std::optional<VectorKey> vector_key_;
   std::vector<KeyWord> key_words_;

@@ -5,10 +5,11 @@
 namespace rangesort::sort {
 
 Result<RecordFormat> RecordFormat::parse(const proto::RecordFormat& message) {
-  if (message.has_text_format()) return make_row_format();
-  RS_ASSIGN_OR_RETURN(RecordLayout layout,
-                      RecordLayout::parse(message.key(), message.record_size()));
-  return RecordFormat(std::move(layout));
+  RecordFormat format;
+  format.stores_sources_ = message.stores_sources();
+  if (message.has_text_format()) return format;
+  RS_ASSIGN_OR_RETURN(format.layout_, RecordLayout::parse(message.key(), message.record_size()));
+  return format;
 }
 
 }  // namespace rangesort::sort

@@ -45,6 +45,12 @@ class RecordFormat {
   }
 
   uint32_t get_unit_size() const { return layout_ ? layout_->get_record_size() : 1; }
+  // Whether runs tell the file of each record; see worker/source_offsets.h.
+  bool stores_sources() const { return stores_sources_; }
+  // What a unit takes in a reducer's memory. A row includes its source offset.
+  uint32_t get_window_unit_size() const {
+    return get_unit_size() + (stores_sources_ && layout_ ? sizeof(uint32_t) : 0);
+  }
   uint32_t get_key_size() const { return layout_ ? layout_->get_key_size() : kVariableKeySize; }
   uint32_t get_max_cut_key_size() const { return layout_ ? get_key_size() : kMaxCutKeySize; }
 
@@ -52,6 +58,7 @@ class RecordFormat {
   RecordFormat() = default;
 
   std::optional<RecordLayout> layout_;
+  bool stores_sources_ = false;
 };
 
 }  // namespace rangesort::sort

@@ -68,14 +68,14 @@ class RecordKeyCoder {
   std::vector<KeyWord> columns_;
 };
 
-class RecordMerger final : public RecordSource {
+class RecordMerger final : public TracingSource {
  public:
   RecordMerger(const RecordLayout& layout, std::vector<MergeInput> inputs, RefillFunction refill)
       : tree_(RecordKeyCoder(layout), std::move(inputs)),
         record_size_(layout.get_record_size()),
         refill_(std::move(refill)) {}
 
-  Result<size_t> read_records(std::span<std::byte> output) override {
+  Result<size_t> trace_records(std::span<std::byte> output, uint32_t* origins) override {
     if (!std::exchange(is_started_, true)) RS_RETURN_IF_ERROR(start_merge());
     const size_t capacity = output.size() / record_size_;
     MergeNode winner = winner_;
@@ -84,6 +84,7 @@ class RecordMerger final : public RecordSource {
       MergeInput& input = tree_.get_input(winner.input_index);
       const std::byte* previous_record = input.record;
       std::memcpy(&output[count * record_size_], previous_record, record_size_);
+      if (origins != nullptr) origins[count] = winner.input_index;
       input.record += record_size_;
       __builtin_prefetch(input.record + kPrefetchBytes - 64);
       __builtin_prefetch(input.record + kPrefetchBytes);
@@ -123,9 +124,9 @@ class RecordMerger final : public RecordSource {
 
 }  // namespace
 
-std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
-                                                 std::span<const std::span<const std::byte>> slices,
-                                                 std::span<std::byte> workspace) {
+std::unique_ptr<TracingSource> make_record_merger(
+    const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
+    std::span<std::byte> workspace) {
   for (const std::span<const std::byte> slice : slices) {
     RS_CHECK(slice.size() % layout.get_record_size() == 0);
   }
@@ -137,8 +138,8 @@ std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
   return std::make_unique<RecordMerger>(layout, std::move(inputs), nullptr);
 }
 
-std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout, size_t input_count,
-                                                 RefillFunction refill) {
+std::unique_ptr<TracingSource> make_record_merger(const RecordLayout& layout, size_t input_count,
+                                                  RefillFunction refill) {
   return std::make_unique<RecordMerger>(layout, std::vector<MergeInput>(input_count),
                                         std::move(refill));
 }

@@ -19,13 +19,13 @@ using RefillFunction = std::function<Result<std::span<const std::byte>>(size_t i
 // ordered by index in `slices`. The records must outlive the source; the array `slices` need not.
 // The source allocates at most kMergeBytesPerRun for each slice. An 8-byte aligned `workspace` of a
 // few MiB, which must outlive the source, speeds up merges of many slices.
-std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
-                                                 std::span<const std::span<const std::byte>> slices,
-                                                 std::span<std::byte> workspace = {});
+std::unique_ptr<TracingSource> make_record_merger(
+    const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
+    std::span<std::byte> workspace = {});
 
 // As above, for inputs that `refill` supplies in parts. read_records returns the errors of
 // `refill`.
-std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout, size_t input_count,
-                                                 RefillFunction refill);
+std::unique_ptr<TracingSource> make_record_merger(const RecordLayout& layout, size_t input_count,
+                                                  RefillFunction refill);
 
 }  // namespace rangesort::sort

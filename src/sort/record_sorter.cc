@@ -39,7 +39,8 @@ constexpr size_t kIndexBatchCount = 1024;
 class PrefixSorter final : public RecordSorter {
  public:
   PrefixSorter(const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
-               std::span<std::byte> workspace, const std::optional<VectorKey>& vector_key)
+               std::span<std::byte> workspace, const std::optional<VectorKey>& vector_key,
+               bool traces_slices)
       : words_(make_key_words(layout, sizeof(uint64_t))),
         vector_key_(vector_key),
         record_size_(layout.get_record_size()),
@@ -53,8 +54,9 @@ class PrefixSorter final : public RecordSorter {
     RS_CHECK(record_count_ <= UINT32_MAX &&
              workspace.size() >= record_count_ * kSortBytesPerRecord);
     temporary_ = entries_ + record_count_;
-    for (const std::span<const std::byte> slice : slices) {
+    for (const std::span<const std::byte>& slice : slices) {
       if (slice.empty()) continue;
+      if (traces_slices) slice_indexes_.push_back(&slice - slices.data());
       slice_starts_.push_back(slice.data());
       slice_counts_.push_back(slice.size() / record_size_);
     }
@@ -90,7 +92,7 @@ class PrefixSorter final : public RecordSorter {
     if (groups_.empty() && record_count_ > 0) sort_first_level();
   }
 
-  Result<size_t> read_records(std::span<std::byte> output) override {
+  Result<size_t> trace_records(std::span<std::byte> output, uint32_t* origins) override {
     const size_t count = std::min(output.size() / record_size_, record_count_ - position_);
     const size_t end = position_ + count;
     if (groups_.empty() && count > 0) sort_first_level();
@@ -107,10 +109,22 @@ class PrefixSorter final : public RecordSorter {
         sort_tied_entries(group, /*follows_tie=*/position_ <= group.last_tie_end + kMaxTieGap);
       }
     }
+    if (origins != nullptr) write_origins({entries_ + end - count, count}, origins);
     return count;
   }
 
  private:
+  void write_origins(std::span<const uint64_t> entries, uint32_t* origins) const {
+    const uint64_t mask = index_mask_;
+    const int shift = position_bit_count_;
+    const uint32_t* const slice_indexes = slice_indexes_.data();
+    if (slice_indexes_.empty()) {
+      for (const uint64_t entry : entries) *origins++ = entry & mask;
+    } else {
+      for (const uint64_t entry : entries) *origins++ = slice_indexes[(entry & mask) >> shift];
+    }
+  }
+
   // Entries from position_ to `end` that are sorted by prefix.
   struct Group {
     size_t end;
@@ -301,6 +315,7 @@ class PrefixSorter final : public RecordSorter {
   uint64_t* temporary_;  // Follows the entries.
   std::vector<const std::byte*> slice_starts_;
   std::vector<size_t> slice_counts_;
+  std::vector<uint32_t> slice_indexes_;  // As given. Empty if an origin is a record's index.
   size_t record_count_ = 0;
   int position_bit_count_ = 0;
   int index_bit_count_ = 0;
@@ -322,14 +337,16 @@ class PrefixSorter final : public RecordSorter {
 std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<const std::byte> records,
                                                  std::span<std::byte> workspace) {
-  return make_slice_sorter(layout, {&records, 1}, workspace, VectorKey::create(layout));
+  return std::make_unique<PrefixSorter>(layout, std::span(&records, 1), workspace,
+                                        VectorKey::create(layout), /*traces_slices=*/false);
 }
 
 std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace,
                                                 const std::optional<VectorKey>& vector_key) {
-  return std::make_unique<PrefixSorter>(layout, slices, workspace, vector_key);
+  return std::make_unique<PrefixSorter>(layout, slices, workspace, vector_key,
+                                        /*traces_slices=*/true);
 }
 
 }  // namespace rangesort::sort

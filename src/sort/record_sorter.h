@@ -13,7 +13,7 @@ namespace rangesort::sort {
 
 // Yields records in stable key order and never fails. The sort is incremental: read_records sorts
 // as much as it needs, so that it gathers cached records.
-class RecordSorter : public RecordSource {
+class RecordSorter : public TracingSource {
  public:
   // Reads the keys of the first `record_count` records, unless an earlier call did. Optional: a
   // caller that has just written them saves read_records a pass over uncached memory.
@@ -33,7 +33,8 @@ std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<std::byte> workspace);
 
 // As make_record_sorter, for the concatenation of `slices`. The array `slices` need not outlive the
-// source. `vector_key` is that of `layout`; without it, the sorter uses its portable loops.
+// source. `vector_key` is that of `layout`; without it, the sorter uses its portable loops. The
+// origin of a record is its index in `slices`, where the empty ones count too.
 std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace,

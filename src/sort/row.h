@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -27,14 +28,16 @@ inline constexpr size_t kTypicalRowBytes = 192;
 struct RowContent {
   std::string_view key;
   std::string_view record;
+  std::optional<uint32_t> source;  // An offset in a run, and an index in a reducer.
 
   bool has_shared_key() const { return key.data() == record.data() && key.size() <= record.size(); }
   size_t get_row_bytes() const {
-    return kRowHeaderBytes + (has_shared_key() ? 0 : key.size()) + record.size();
+    return kRowHeaderBytes + (has_shared_key() ? 0 : key.size()) + record.size() +
+           (source ? sizeof(uint32_t) : 0);
   }
 };
 
-// A pointer to a row: a header, the key unless it is shared, and the record.
+// A pointer to a row: a header, the key unless it is shared, the record, and any source.
 class Row {
  public:
   Row() = default;
@@ -46,7 +49,7 @@ class Row {
   // The others may then be called for any bytes that exist. Requires: the header exists.
   bool has_valid_header() const {
     const Header header = load_header();
-    return header.key_bytes <= header.body_bytes &&
+    return header.key_bytes + header.get_source_bytes() <= header.body_bytes &&
            header.body_bytes <= kMaxRowBytes - kRowHeaderBytes;
   }
 
@@ -57,7 +60,17 @@ class Row {
   }
   std::span<const std::byte> get_record() const {
     const Header header = load_header();
-    return get_bytes().subspan(kRowHeaderBytes + (header.is_key_shared ? 0 : header.key_bytes));
+    const size_t key_bytes = header.is_key_shared ? 0 : header.key_bytes;
+    return {start_ + kRowHeaderBytes + key_bytes,
+            header.body_bytes - key_bytes - header.get_source_bytes()};
+  }
+  // Returns 0 if the row has none.
+  uint32_t get_source() const {
+    uint32_t source = 0;
+    if (load_header().has_source) {
+      std::memcpy(&source, start_ + get_size_bytes() - sizeof source, sizeof source);
+    }
+    return source;
   }
 
   // Returns this row's term of a checksum of records; see checksum.h.
@@ -66,8 +79,11 @@ class Row {
  private:
   struct Header {
     uint32_t body_bytes;
-    uint32_t key_bytes : 31;
+    uint32_t key_bytes : 30;
+    uint32_t has_source : 1;
     uint32_t is_key_shared : 1;
+
+    size_t get_source_bytes() const { return has_source * sizeof(uint32_t); }
   };
   static_assert(sizeof(Header) == kRowHeaderBytes);
 
@@ -82,6 +98,9 @@ class Row {
 
 // Returns whether `bytes` are a sequence of whole rows with valid headers.
 bool has_whole_rows(std::span<const std::byte> bytes);
+
+// Adds `first_index` to the source of each of `rows`. Requires: they are whole, and have sources.
+void add_to_sources(std::span<std::byte> rows, uint32_t first_index);
 
 // Returns the size of the prefix that two keys share. They are equal before `offset`.
 inline size_t find_key_difference(std::string_view left, std::string_view right, size_t offset) {

@@ -350,6 +350,7 @@ class DatasetSync {
 
 void apply_settings(const SyncOptions& options, proto::DatasetSettings& settings) {
   if (options.identity_scope) settings.set_identity_scope(*options.identity_scope);
+  if (options.correction_method) settings.set_correction_method(*options.correction_method);
   if (options.expected_interval_ms)
     settings.set_expected_interval_ms(*options.expected_interval_ms);
   if (options.retention_ms) settings.set_retention_ms(*options.retention_ms);

@@ -44,7 +44,13 @@ Status check_file_sizes(const std::string& url, const output::Manifest& manifest
     if (listed != sizes_by_url.end() && listed->second == file.size_bytes) return Status();
     return output::pin_listed_file(url, file.path, file.size_bytes).status();
   };
-  for (const output::ManifestRange& range : manifest.ranges) RS_RETURN_IF_ERROR(check_file(range));
+  for (const output::ManifestRange& range : manifest.ranges) {
+    RS_RETURN_IF_ERROR(check_file(range));
+    if (manifest.source_count <= 1) continue;
+    RS_RETURN_IF_ERROR(check_file(output::ChecksumFile{
+        range.sources.path,
+        output::get_source_column_bytes(range.record_count, manifest.source_count)}));
+  }
   for (const output::ChecksumFile& file : manifest.checksum_files) {
     RS_RETURN_IF_ERROR(check_file(file));
   }

@@ -75,6 +75,10 @@ class PartitionPlanner {
   }
 
  private:
+  bool stores_sources() const {
+    return view_.snapshot.settings().correction_method() == proto::CORRECTION_RETRACT;
+  }
+
   Status list_input() {
     RS_ASSIGN_OR_RETURN(plan_.deleted_paths, find_deleted_outputs(view_));
     if (target_.rebuilds_deleted_outputs) rebuilt_paths_.swap(plan_.deleted_paths);
@@ -137,6 +141,10 @@ class PartitionPlanner {
     }
     for (const proto::Retraction& withdrawal : target_.withdrawals) {
       options.withdrawn_sources.insert(dataset::get_source_key(withdrawal.source()));
+    }
+    if (allows_corrections && plan_.deleted_paths.empty() && target_.replaces_changed_files &&
+        stores_sources()) {
+      options.retracts_by_index = [](const dataset::SourceKey&) { return true; };
     }
     for (const proto::DatasetOutput& output : partition_.outputs()) {
       if (allows_corrections && plan_.deleted_paths.empty() &&
@@ -298,7 +306,7 @@ class PartitionPlanner {
     }
     if (partition_.is_expired()) return {};
     if (!target_.withdrawals.empty() || !rebuilt_paths_.empty() || !outcome_.replacements.empty()) {
-      Status status = plan_rebuild();
+      Status status = plan_revision();
       if (!absl::IsInvalidArgument(status)) return status;
       // The rows may name the copies that it needs. Otherwise the late files are sorted all the
       // same.
@@ -315,7 +323,21 @@ class PartitionPlanner {
     return {};
   }
 
-  Status plan_rebuild() {
+  // Whether another output will then hold records that the dataset no longer has.
+  bool leaves_stale_records(const proto::Transaction& transaction) const {
+    const auto is_stale = [&](const proto::DatasetOutput& output) {
+      const auto is_held = [&](const proto::Retraction& retraction) {
+        return std::ranges::count(output.table_ids(), retraction.source().table_id()) > 0;
+      };
+      return !rebuilt_paths_.contains(output.path()) &&
+             (!output.retracted_sources().empty() ||
+              std::ranges::any_of(transaction.planned_retractions(), is_held));
+    };
+    return std::cmp_greater(transaction.superseded_paths_size(), rebuilt_paths_.size()) ||
+           rebuilt_paths_.empty() || std::ranges::any_of(partition_.outputs(), is_stale);
+  }
+
+  Status plan_revision() {
     proto::Transaction transaction;
     auto& retractions = *transaction.mutable_planned_retractions();
     retractions.Add(target_.withdrawals.begin(), target_.withdrawals.end());
@@ -324,20 +346,20 @@ class PartitionPlanner {
                                              outcome_.moved_sources.end());
     transaction.set_is_withdrawal(!target_.withdrawals.empty() && outcome_.replacements.empty());
     transaction.set_replaces_changed_files(!rebuilt_paths_.empty());
-    choose_superseded_outputs(view_, rebuilt_paths_, transaction);
+    choose_superseded_outputs(view_, rebuilt_paths_, stores_sources(), transaction);
     RS_ASSIGN_OR_RETURN(const std::vector<std::string> urls,
                         locate_kept_sources(view_, transaction, request_, listing_, stop_token_));
     request_.mutable_input_urls()->Add(urls.begin(), urls.end());
     // The output of a withdrawal may be empty, and its input archived.
     if (request_.input_urls().empty()) *request_.mutable_input_urls() = plan_.options.input_urls();
-    request_.mutable_dataset()->set_supersedes_outputs(transaction.superseded_paths_size() >
-                                                       static_cast<int>(rebuilt_paths_.size()));
+    request_.mutable_dataset()->set_supersedes_outputs(leaves_stale_records(transaction));
     set_transaction(std::move(transaction));
     return {};
   }
 
   void set_job_request(const std::string& output_path) {
     plan_.job_request = request_;
+    plan_.job_request->set_stores_sources(stores_sources());
     plan_.job_request->set_output_url(storage::join_url(view_.root_url, output_path));
     plan_.job_request->mutable_dataset()->set_root_url(view_.root_url);
     plan_.job_request->mutable_dataset()->set_dataset_id(view_.snapshot.settings().dataset_id());

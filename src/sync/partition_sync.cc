@@ -95,7 +95,7 @@ class PartitionSync {
                                                         target, cache_, stop_token_));
     if (target_.is_preparation) return prepare_partition(plan);
     if (job_count_ == kMaxJobCount || (target_.is_only_withdrawal && plan.transaction &&
-                                       plan.transaction->superseded_paths().empty())) {
+                                       !dataset::is_revision(*plan.transaction))) {
       plan.transaction.reset();
     }
     if (open && !(plan.transaction && plan.table.rows().empty() &&
@@ -186,7 +186,7 @@ class PartitionSync {
         plan.is_input_refused ||
         (plan.transaction && plan.transaction->output_path() == open.output_path());
     if (job && !keeps_job) {
-      const bool may_run = open.superseded_paths().empty() && !plan.transaction;
+      const bool may_run = !dataset::is_revision(open) && !plan.transaction;
       RS_RETURN_IF_ERROR(settle_stopped_job(*job, may_run));
       if (needs_job_) return {};
     }
@@ -387,7 +387,8 @@ class PartitionSync {
 void PartitionResult::add_plan(const PartitionPlan& plan) {
   Action planned = Action::kNone;
   if (plan.transaction) {
-    planned = plan.transaction->superseded_paths().empty() ? Action::kSort : Action::kRebuild;
+    planned = plan.transaction->planned_retractions().empty() ? Action::kSort : Action::kRetract;
+    if (!plan.transaction->superseded_paths().empty()) planned = Action::kRebuild;
   } else if (plan.job_request && plan.job_request->prepare()) {
     planned = Action::kPrepare;
   } else if (!plan.table.rows().empty() || !dataset::is_empty_change(plan.pending)) {

@@ -16,7 +16,7 @@ struct PartitionResult {
   // Keeps the most significant action, and the last plan's findings.
   void add_plan(const PartitionPlan& plan);
 
-  enum class Action : uint8_t { kNone, kRecord, kPrepare, kSort, kRebuild };
+  enum class Action : uint8_t { kNone, kRecord, kPrepare, kSort, kRetract, kRebuild };
   std::string name;
   bool is_requested = false;  // It is primary, or `dataset sync` names it.
   Action action = Action::kNone;

@@ -4,6 +4,7 @@
 
 #include "dataset/claim_builder.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
 #include "output/manifest.h"
@@ -59,12 +60,15 @@ std::string make_output_path(const dataset::PartitionView& view, std::string_vie
 }
 
 void choose_superseded_outputs(const dataset::PartitionView& view,
-                               const std::set<std::string>& deleted_paths,
+                               const std::set<std::string>& deleted_paths, bool retracts_by_index,
                                proto::Transaction& transaction) {
   std::set<std::string_view> table_ids;
   bool has_correction = false;
   for (const proto::Retraction& retraction : transaction.planned_retractions()) {
-    table_ids.insert(retraction.source().table_id());
+    if (!retracts_by_index ||
+        dataset::find_indexing_output(view.partition, retraction.source()) == nullptr) {
+      table_ids.insert(retraction.source().table_id());
+    }
     has_correction |= dataset::is_correction(retraction);
   }
   const auto is_affected = [&](const proto::DatasetOutput& output) {

@@ -1,4 +1,5 @@
-// Plans the output that replaces those which are deleted or hold a retracted source.
+// Plans the output that replaces those which are deleted, or hold a retracted source that no source
+// column identifies.
 #pragma once
 
 #include <set>
@@ -20,8 +21,9 @@ Result<std::set<std::string>> find_deleted_outputs(const dataset::PartitionView&
 std::string make_output_path(const dataset::PartitionView& view, std::string_view kind);
 
 // Sets the superseded paths and the output path of a transaction that has its planned retractions.
+// With `retracts_by_index`, a source that a column identifies needs no rebuild.
 void choose_superseded_outputs(const dataset::PartitionView& view,
-                               const std::set<std::string>& deleted_paths,
+                               const std::set<std::string>& deleted_paths, bool retracts_by_index,
                                proto::Transaction& transaction);
 
 // Returns the URLs of the sources that the transaction passes on and that `listing` lacks, or of

@@ -36,6 +36,7 @@ struct SyncOptions {
   std::vector<std::string> forgotten_mounts;
   bool replaces_changed_files = false;
   std::optional<proto::IdentityScope> identity_scope;
+  std::optional<proto::CorrectionMethod> correction_method;
   std::optional<int64_t> expected_interval_ms;
   std::optional<int64_t> retention_ms;
   uint64_t verified_bytes = 256 * kMiB;  // Of earlier outputs; see check_outputs.

@@ -21,8 +21,8 @@ using proto::PendingFile;
 using Action = PartitionResult::Action;
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::string_view, 5> kActionNames = {"none", "record", "prepare", "sort",
-                                                          "rebuild"};
+constexpr std::array<std::string_view, 6> kActionNames = {"none", "record",  "prepare",
+                                                          "sort", "retract", "rebuild"};
 
 std::string_view get_action_name(Action action) {
   return kActionNames.at(static_cast<size_t>(action));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "dataset/source_table.h"
 #include "input/input_listing.h"
 #include "output/manifest_warnings.h"
@@ -110,9 +111,18 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
     RS_ASSIGN_OR_RETURN(const VerifyReport part,
                         verify_output({.output_url = output.url,
                                        .is_output_only = options.is_output_only || has_named_input,
-                                       .allows_absent_input = true},
+                                       .allows_absent_input = true,
+                                       .retracted_sources = manifest->retracted_sources},
                                       run_tasks));
     add_report(part, report);
+    const proto::RecordTotals live = dataset::get_live_totals(*output.entry);
+    if (part.problems.empty() &&
+        (part.record_count != live.record_count() || part.checksum != live.checksum())) {
+      report.problems.push_back(fmt::format(
+          "output={} has live record_count={} and checksum={:016x}, but the dataset's log has "
+          "record_count={} and checksum={:016x}",
+          output.url, part.record_count, part.checksum, live.record_count(), live.checksum()));
+    }
     if (outputs.size() == 1) report.job_id = part.job_id;
     output::clear_file_lists(*manifest);
     std::ranges::move(output::get_manifest_warnings(output.url, *manifest),
@@ -139,7 +149,7 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
   RS_RETURN_IF_ERROR(list_input(selection, options, *outputs[0].partition,
                                 output::make_record_format(*last_manifest), input, report));
   RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries,
-                      scan_files(*last_manifest, {}, {}, input.files, run_tasks));
+                      scan_files(*last_manifest, {}, {}, {}, input.files, run_tasks));
   check_input(input, summaries, options.output_url, report);
   return report;
 }

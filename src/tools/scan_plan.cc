@@ -8,6 +8,7 @@
 #include "proto/input_file.h"
 #include "storage/extents.h"
 #include "tools/scan_task.h"
+#include "tools/source_scan.h"
 
 namespace rangesort::tools {
 namespace {
@@ -52,6 +53,7 @@ void append_summary(const proto::ScanTask& task, const proto::Extent& extent,
   total.set_last_key(next.last_key());
   total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
+  if (next.has_sources()) add_source_summary(next.sources(), *total.mutable_sources());
   total.set_block_digest(total.block_digest() + next.block_digest());
   set_crc_sum(get_crc_sum(total) + get_crc_sum(next), total);
 }
@@ -72,6 +74,19 @@ class ScanPlan {
   void add_ranges(const std::vector<OptionalFile>& files, uint64_t block_bytes,
                   std::span<const proto::BlockIndex> block_indexes) {
     add_files(files, format_.key(), block_bytes, block_indexes);
+  }
+  // Requires: only ranges have been added. `columns` is empty, or has an element for each.
+  void add_source_columns(std::span<const proto::SourceColumnFile> columns,
+                          std::span<const output::RetractedSource> retracted_sources) {
+    if (columns.empty()) return;
+    auto file_index = file_indexes_.begin();
+    for (proto::Task& task : tasks_) {
+      proto::ScanTask& scan = *task.mutable_scan();
+      while (scan.source_columns_size() < scan.extents_size())
+        *scan.add_source_columns() = columns[*file_index++];
+      for (const output::RetractedSource& source : retracted_sources)
+        scan.add_retracted_source_indexes(source.index);
+    }
   }
   void add_inputs(const std::vector<OptionalFile>& files) {
     add_files(files, format_.has_text_format() ? format_.key() : "", 0, {});
@@ -167,6 +182,7 @@ Status scan_failed_files_whole(const proto::RecordFormat& format,
 Result<std::vector<proto::ScanSummary>> scan_files(
     const output::Manifest& manifest, const std::vector<OptionalFile>& range_files,
     const std::vector<proto::BlockIndex>& block_indexes,
+    std::span<const proto::SourceColumnFile> source_columns,
     const std::vector<OptionalFile>& input_files, const TaskRunner& run_tasks) {
   uint64_t total_bytes = 0;
   for (const auto* files : {&range_files, &input_files}) {
@@ -177,6 +193,7 @@ Result<std::vector<proto::ScanSummary>> scan_files(
   ScanPlan plan(format, task_bytes);
   plan.add_ranges(range_files, uint64_t{manifest.block_record_count} * manifest.record_size,
                   block_indexes);
+  plan.add_source_columns(source_columns, manifest.retracted_sources);
   plan.add_inputs(input_files);
   RS_ASSIGN_OR_RETURN(std::vector<proto::ScanSummary> summaries, plan.run_scans(run_tasks));
   if (manifest.text) {

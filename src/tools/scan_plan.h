@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "output/manifest.h"
@@ -13,10 +14,12 @@ namespace rangesort::tools {
 using OptionalFile = std::optional<proto::InputFile>;
 
 // Returns one summary for each of `range_files`, and then one for each of `input_files`.
-// `block_indexes` has one element for each range file of text.
+// `block_indexes` has one element for each range file of text, and `source_columns` for each of
+// an output with a source column.
 Result<std::vector<proto::ScanSummary>> scan_files(
     const output::Manifest& manifest, const std::vector<OptionalFile>& range_files,
     const std::vector<proto::BlockIndex>& block_indexes,
+    std::span<const proto::SourceColumnFile> source_columns,
     const std::vector<OptionalFile>& input_files, const TaskRunner& run_tasks);
 
 }  // namespace rangesort::tools

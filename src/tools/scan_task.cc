@@ -10,6 +10,7 @@
 #include "output/frame_reader.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
+#include "tools/source_scan.h"
 #include "tools/text_scan.h"
 
 namespace rangesort::tools {
@@ -27,18 +28,27 @@ class ExtentScanner {
   }
 
   // The checksums and the order check pass over each part while it is in the cache.
-  void add_records(int extent_index, std::span<const std::byte> records) {
+  Status add_records(int extent_index, std::span<const std::byte> records) {
+    const proto::Extent& extent = task_.extents(extent_index);
+    proto::ScanSummary& summary = *result_.mutable_scans(extent_index);
+    if (!source_scanner_ && extent_index < task_.source_columns_size()) {
+      source_scanner_.emplace(task_, extent_index, extent.offset_bytes() / task_.record_size(),
+                              (extent.offset_bytes() + extent.size_bytes()) / task_.record_size(),
+                              summary);
+    }
     const size_t part_bytes = output::get_block_bytes(task_.record_size());
     for (size_t offset = 0; offset < records.size(); offset += part_bytes) {
-      add_part(task_.extents(extent_index),
-               records.subspan(offset, std::min(part_bytes, records.size() - offset)),
-               *result_.mutable_scans(extent_index));
+      const auto part = records.subspan(offset, std::min(part_bytes, records.size() - offset));
+      add_part(extent, part, summary);
+      if (source_scanner_) RS_RETURN_IF_ERROR(source_scanner_->add_records(part));
     }
+    return {};
   }
 
   void end_extent(int extent_index, const Status& corruption) {
     proto::ScanSummary& summary = *result_.mutable_scans(extent_index);
-    summary.set_corruption(get_message(corruption));
+    if (!corruption.ok()) summary.set_corruption(get_message(corruption));
+    source_scanner_.reset();
     if (block_hasher_) summary.set_block_digest(block_hasher_->compute_digest());
     block_hasher_.reset();
   }
@@ -86,6 +96,7 @@ class ExtentScanner {
   std::optional<sort::OrderChecker> order_checker_;  // With layout_.
   proto::TaskResult& result_;
   std::optional<output::BlockHasher> block_hasher_;  // Of the current extent.
+  std::optional<SourceScanner> source_scanner_;      // Likewise.
 };
 
 // Reads compressed ranges as `read` does, so that their seek tables are checked too.
@@ -104,7 +115,7 @@ Status scan_frames(const proto::ScanTask& task, std::span<std::byte> buffer, Ext
       const std::span<std::byte> records =
           record_buffer.first(std::min(extent.size_bytes() - offset, max_bytes));
       status = frames.read_blocks(extent.offset_bytes() + offset, records, buffer);
-      if (status.ok()) scanner.add_records(index, records);
+      if (status.ok()) status = scanner.add_records(index, records);
       const double fraction = index + static_cast<double>(offset) / extent.size_bytes();
       if (on_progress) RS_RETURN_IF_ERROR(on_progress(fraction / task.extents_size()));
     }
@@ -152,8 +163,7 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
     return scan_frames(task, buffer, scanner, on_progress);
   }
   const auto add_records = [&](const input::RecordBlock& block) {
-    scanner.add_records(block.extent_index, block.records);
-    return Status();
+    return scanner.add_records(block.extent_index, block.records);
   };
   const auto end_extent = [&](int extent_index, const proto::InputFile&, const Status& status) {
     scanner.end_extent(extent_index, status);

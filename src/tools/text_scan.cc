@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -11,6 +12,7 @@
 #include "input/text_reader.h"
 #include "output/range_decoder.h"
 #include "sort/record_format.h"
+#include "tools/source_scan.h"
 
 namespace rangesort::tools {
 namespace {
@@ -20,9 +22,12 @@ using output::kMaxBlockBytes;
 // Scans the records that start in one extent of a range file.
 class RangeScanner {
  public:
-  RangeScanner(const text::RecordSyntax& syntax, const proto::Extent& extent,
-               const proto::BlockIndex& index, proto::ScanSummary& summary)
+  RangeScanner(const text::RecordSyntax& syntax, const proto::ScanTask& task, int extent_index,
+               const proto::Extent& extent, const proto::BlockIndex& index,
+               proto::ScanSummary& summary)
       : syntax_(syntax),
+        task_(task),
+        extent_index_(extent_index),
         offsets_{extent.offset_bytes(), extent.offset_bytes() + extent.size_bytes()},
         checksums_(index.checksum_file()),
         reader_(extent.file(), {.unit_size = 1,
@@ -43,6 +48,10 @@ class RangeScanner {
                         reader_.find_record_start(first_block_index, file_bytes));
     summary_.set_first_record_index(entry.record_index);
     summary_.set_start_offset(start);
+    std::optional<SourceScanner> sources;
+    if (extent_index_ < task_.source_columns_size()) {
+      sources.emplace(task_, extent_index_, entry.record_index, UINT64_MAX, summary_);
+    }
     uint64_t end = start;
     if (start < offsets_.end) {
       const auto add_row = [&](const sort::RowContent& row, uint64_t offset) {
@@ -52,10 +61,11 @@ class RangeScanner {
               on_progress(static_cast<double>(offset - offsets_.begin) / offsets_.get_count()));
         }
         if (record_count_++ == 0) summary_.set_first_key(std::string(sort::truncate_key(row.key)));
-        checksum_ += XXH3_64bits(row.record.data(), row.record.size());
+        const uint64_t hash = XXH3_64bits(row.record.data(), row.record.size());
+        checksum_ += hash;
         check_order(row.key, offset);
         last_key_ = row.key;
-        return Status();
+        return sources ? sources->add_record(std::as_bytes(std::span(row.record)), hash) : Status();
       };
       RS_ASSIGN_OR_RETURN(
           end, output::visit_range_rows(syntax_, reader_, {start, offsets_.end}, buffer, add_row));
@@ -120,6 +130,8 @@ class RangeScanner {
   }
 
   const text::RecordSyntax& syntax_;
+  const proto::ScanTask& task_;
+  const int extent_index_;
   const output::RecordInterval offsets_;
   output::ChecksumFileReader checksums_;
   const output::RangeReader reader_;
@@ -192,10 +204,11 @@ Status scan_text(const proto::ScanTask& task, std::span<std::byte> buffer,
       RS_RETURN_IF_ERROR(scan_input(syntax, extent, buffer, memory, summary, on_extent_progress));
       continue;
     }
-    const Status status = RangeScanner(syntax, extent, task.block_indexes(index), summary)
-                              .scan_records(buffer, on_extent_progress);
+    const Status status =
+        RangeScanner(syntax, task, index, extent, task.block_indexes(index), summary)
+            .scan_records(buffer, on_extent_progress);
     if (!absl::IsDataLoss(status)) RS_RETURN_IF_ERROR(status);
-    summary.set_corruption(get_message(status));
+    if (!status.ok()) summary.set_corruption(get_message(status));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "dataset/job_input.h"
+#include "dataset/source_indexes.h"
 #include "dataset/source_table.h"
 #include "dataset/url_resolver.h"
 #include "input/file_names.h"
@@ -205,6 +206,21 @@ std::vector<bool> find_skipped_files(const VerifiedInput& input,
   return is_skipped;
 }
 
+// A merge from before the retraction then has more records than its input.
+void subtract_retracted_records(const std::string& output_url,
+                                std::span<const output::RetractedSource> sources,
+                                VerifyReport& report) {
+  for (const output::RetractedSource& source : sources) {
+    report.input_record_count -= source.record_count;
+    report.input_checksum -= source.checksum;
+  }
+  if (sources.empty()) return;
+  report.notices.push_back(
+      fmt::format("input={} counts without file_count={} that its dataset has retracted; a merge "
+                  "from before that is out of date",
+                  output_url, sources.size()));
+}
+
 }  // namespace
 
 Status record_problem(const Status& status, VerifyReport& report) {
@@ -249,7 +265,11 @@ Status check_superseded_inputs(const output::InputList& list, VerifyReport& repo
     const std::string path = dataset::get_relative_path(*root_url, url);
     for (const proto::Partition& partition : selection->get_snapshot().partitions()) {
       const proto::DatasetOutput* successor = dataset::find_successor(partition, path);
-      if (successor == nullptr || successor->path() == path) continue;
+      if (successor == nullptr) continue;
+      if (successor->path() == path) {
+        subtract_retracted_records(url, dataset::list_retracted_sources(*successor), report);
+        continue;
+      }
       report.problems.push_back(fmt::format(
           "input={} was superseded by output={} in version={} of its dataset; merge it again", url,
           storage::join_url(*root_url, successor->path()), successor->commit_version()));

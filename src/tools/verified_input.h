@@ -42,7 +42,8 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
                                           const output::Manifest& manifest);
 
 // Adds a problem for each output in the input `list` that its dataset has superseded since. Its
-// files stay until a vacuum, but are no longer the dataset's records.
+// files stay until a vacuum, but are no longer the dataset's records. Takes the retracted
+// sources of the others out of the report's input totals.
 Status check_superseded_inputs(const output::InputList& list, VerifyReport& report);
 
 // Lists `options.input_urls` as a job with `input_options` would. Refuses the output's own files.

@@ -21,6 +21,7 @@
 #include "storage/url.h"
 #include "tools/scan_plan.h"
 #include "tools/scan_task.h"
+#include "tools/source_scan.h"
 #include "tools/verified_input.h"
 
 namespace rangesort::tools {
@@ -73,15 +74,27 @@ Result<std::vector<OptionalFile>> pin_files(
   return files;
 }
 
+// Their URLs usually have other content by now.
+void remove_retracted_files(const output::Manifest& manifest,
+                            std::vector<proto::InputFile>& files) {
+  const proto::RecordFormat format = output::make_record_format(manifest);
+  uint32_t source_index = 0;
+  std::erase_if(files, [&](const proto::InputFile& file) {
+    return proto::count_file_records(file, format) > 0 &&
+           std::ranges::binary_search(manifest.retracted_sources, source_index++, {},
+                                      &output::RetractedSource::index);
+  });
+}
+
 Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Manifest& manifest,
                                  VerifyReport& report) {
   if (options.is_output_only) return VerifiedInput();
   if (!options.input_urls.empty()) return list_named_input(options, manifest, report);
-  const Result<output::InputList> listed_files =
-      output::read_input_list(options.output_url, manifest);
+  Result<output::InputList> listed_files = output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(record_problem(listed_files.status(), report));
   if (!listed_files.ok()) return VerifiedInput();
   RS_RETURN_IF_ERROR(record_problem(check_superseded_inputs(*listed_files, report), report));
+  remove_retracted_files(manifest, listed_files->files);
   std::vector<uint8_t> is_absent(listed_files->files.size());
   const auto pin_input = [&](size_t index) -> Result<proto::InputFile> {
     const proto::InputFile& listed_file = listed_files->files[index];
@@ -187,6 +200,27 @@ Result<std::vector<proto::BlockIndex>> check_checksum_files(const std::string& o
   return block_indexes;
 }
 
+// If its column has a problem, a range's live records are unknown, and it is removed from
+// `range_files`.
+Result<std::vector<proto::SourceColumnFile>> pin_source_columns(
+    const std::string& output_url, const output::Manifest& manifest,
+    std::vector<OptionalFile>& range_files, VerifyReport& report) {
+  const bool is_needed = manifest.source_count > 1 || !manifest.retracted_sources.empty();
+  std::vector<Result<proto::SourceColumnFile>> results(is_needed ? manifest.ranges.size() : 0);
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(results.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        results[index] = output::pin_source_column(output_url, manifest, manifest.ranges[index]);
+        return keep_outage(results[index].status());
+      }));
+  std::vector<proto::SourceColumnFile> columns;
+  for (const Result<proto::SourceColumnFile>& result : results) {
+    RS_RETURN_IF_ERROR(record_problem(result.status(), report));
+    if (!result.ok()) range_files[columns.size()].reset();
+    columns.push_back(result.value_or(proto::SourceColumnFile()));
+  }
+  return columns;
+}
+
 // Release 1.0 sorted an output together with a file that it already held.
 Status check_sources(const std::string& output_url, const output::Manifest& manifest,
                      VerifyReport& report) {
@@ -220,6 +254,13 @@ void check_range(const output::Manifest& manifest, const output::ManifestRange& 
                     "block_digest={:016x}: its records were moved",
                     url, summary.block_digest(), range.block_digest));
   }
+  if (summary.checksum() == range.checksum &&
+      summary.sources().checksum() != range.sources.checksum) {
+    report.problems.push_back(
+        fmt::format("file={}: its records and path={} give source_checksum={:016x}, but the "
+                    "manifest has {:016x}",
+                    url, range.sources.path, summary.sources().checksum(), range.sources.checksum));
+  }
   if (summary.has_first_inversion_offset_bytes()) {
     report.problems.push_back(fmt::format("file={}: the record at offset_bytes={} is out of order",
                                           url, summary.first_inversion_offset_bytes()));
@@ -247,10 +288,11 @@ void check_output(const output::Manifest& manifest, const std::vector<OptionalFi
       continue;
     }
     check_range(manifest, range, file->url(), summary, report);
-    report.record_count += summary.record_count();
-    report.checksum += summary.checksum();
-    report.crc_sum += get_crc_sum(summary);
-    report.size_bytes += size_bytes;
+    const proto::SourceSummary& sources = summary.sources();
+    report.record_count += summary.record_count() - sources.retracted_count();
+    report.checksum += summary.checksum() - sources.retracted_checksum();
+    report.crc_sum += get_crc_sum(summary) - get_retracted_crc_sum(sources);
+    report.size_bytes += size_bytes - sources.retracted_bytes();
     max_bytes = std::max(max_bytes, size_bytes);
   }
   if (max_bytes == 0) return;
@@ -261,12 +303,13 @@ void check_output(const output::Manifest& manifest, const std::vector<OptionalFi
 
 Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunner& run_tasks) {
   VerifyReport report;
-  const Result<output::Manifest> manifest = output::read_required_manifest(options.output_url);
+  Result<output::Manifest> manifest = output::read_required_manifest(options.output_url);
   if (absl::IsDataLoss(manifest.status())) {
     report.problems.push_back(get_message(manifest.status()));
     return report;
   }
   RS_RETURN_IF_ERROR(manifest.status());
+  manifest->retracted_sources = options.retracted_sources;
   report.job_id = manifest->job_id;
   report.range_count = manifest->ranges.size();
   report.is_text = manifest->text.has_value();
@@ -297,9 +340,12 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
       record_problem(output::check_rejected_file(options.output_url, manifest->rejected), report));
   RS_ASSIGN_OR_RETURN(const std::vector<proto::BlockIndex> block_indexes,
                       check_checksum_files(options.output_url, *manifest, range_files, report));
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::SourceColumnFile> source_columns,
+                      pin_source_columns(options.output_url, *manifest, range_files, report));
 
-  RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries,
-                      scan_files(*manifest, range_files, block_indexes, input.files, run_tasks));
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<proto::ScanSummary> summaries,
+      scan_files(*manifest, range_files, block_indexes, source_columns, input.files, run_tasks));
   check_output(*manifest, range_files, summaries, report);
   if (!options.is_output_only) {
     check_input(input, std::span(summaries).subspan(range_files.size()), options.output_url,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "output/manifest.h"
 #include "sort/checksum.h"
 #include "tools/task_runner.h"
 
@@ -18,6 +19,8 @@ struct VerifyOptions {
   std::vector<std::string> include_patterns;  // For input_urls, beside those of the job.
   // A listed input file that is absent counts with its recorded totals, and gives a notice.
   bool allows_absent_input = false;
+  // Their records count neither in the output nor in the input. As in output::Manifest.
+  std::vector<output::RetractedSource> retracted_sources;
 };
 
 struct VerifyReport {

@@ -98,7 +98,12 @@ class SplitMapper {
     const uint64_t record_count = block.records.size() / record_size_;
     Status status = scanner_.add_records(block);
     if (records_run_starts()) run_starts_.add_records(block, scanner_.get_split().runs_size());
-    if (writer_.is_sorting()) sorter_->add_records(record_count);
+    if (writer_.is_sorting() && record_count > 0) {
+      if (run_extent_index_.value_or(block.extent_index) != block.extent_index)
+        sorter_->start_source();
+      run_extent_index_ = block.extent_index;
+      sorter_->add_records(record_count);
+    }
     writer_.get_progress().add_read_records(record_count);
     context_.set_activity(Activity::kInputRead);
     return status;
@@ -114,6 +119,7 @@ class SplitMapper {
     // The sorter's chunks are deleted whenever this run ends.
     auto sorter = std::make_unique<RunSorter>(sort_options_, memory);
     sorter_ = sorter.get();
+    run_extent_index_.reset();
     RS_RETURN_IF_ERROR(read_run(memory.size()));
     return writer_.finish_run(std::move(sorter), scanner_.finish_run(), reader_.has_ended());
   }
@@ -144,7 +150,8 @@ class SplitMapper {
   SplitWriter writer_;
   const RunSorter::Options sort_options_;
   input::InputReader reader_;
-  RunSorter* sorter_ = nullptr;  // Of the run that is being read.
+  RunSorter* sorter_ = nullptr;          // Of the run that is being read.
+  std::optional<int> run_extent_index_;  // Of its last record.
 };
 
 Status map_split(MapState& state, const InputMemory& memory, double end_fraction) {

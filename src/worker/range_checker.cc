@@ -1,6 +1,10 @@
 #include "worker/range_checker.h"
 
+#include <array>
+#include <numeric>
+
 #include "output/checksum_staging.h"
+#include "worker/failure_cause.h"
 
 namespace rangesort::worker {
 namespace {
@@ -13,14 +17,29 @@ Status make_order_error(uint64_t record_index) {
 
 }  // namespace
 
-RangeChecker::RangeChecker(sort::RecordFormat format, uint32_t range_count)
+RangeChecker::RangeChecker(sort::RecordFormat format, uint32_t range_count,
+                           output::SourceColumnWriter* column)
     : format_(std::move(format)),
+      column_(column),
       state_{.block_hasher = output::BlockHasher(output::get_block_bytes(format_.get_unit_size())),
              .key_sampler = KeySampler(format_.get_unit_size(), range_count)} {
   if (!format_.has_rows()) order_checker_.emplace(format_.get_layout());
 }
 
-Status RangeChecker::add_records(std::span<const std::byte> records) {
+Status RangeChecker::add_hashes(std::span<const uint64_t> hashes,
+                                std::span<const uint32_t> sources) {
+  proto::RangeFile& summary = state_.summary;
+  const uint64_t first_index = summary.record_count();
+  summary.set_record_count(first_index + hashes.size());
+  summary.set_checksum(std::accumulate(hashes.begin(), hashes.end(), summary.checksum()));
+  if (column_ == nullptr) return {};
+  state_.source_checksum += output::compute_source_checksum(hashes, sources);
+  return attach_failure_cause(column_->add_indexes(first_index, sources.first(hashes.size())),
+                              ErrorSource::kOutput);
+}
+
+Status RangeChecker::add_records(std::span<const std::byte> records,
+                                 std::span<const uint32_t> sources) {
   proto::RangeFile& summary = state_.summary;
   const sort::RecordLayout& layout = format_.get_layout();
   const size_t record_size = layout.get_record_size();
@@ -29,20 +48,26 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
   } else if (layout.compare_key(records.data(), summary.last_key()) < 0) {
     return make_order_error(summary.record_count());
   }
-  const auto [checksum, ordered_bytes] = order_checker_->compute_checksum(records);
+  const size_t ordered_bytes = order_checker_->find_inversion_offset(records);
   if (ordered_bytes < records.size()) {
     return make_order_error(summary.record_count() + ordered_bytes / record_size);
   }
   summary.set_last_key(layout.get_normalized_key(records.last(record_size).data()));
   const uint64_t first_index = summary.record_count();
-  summary.set_record_count(first_index + records.size() / record_size);
+  const size_t record_count = records.size() / record_size;
+  RS_CHECK(column_ == nullptr || sources.size() == record_count);
+  std::array<uint64_t, sort::kHashBatchCount> buffer;
+  for (size_t index = 0; index < record_count; index += buffer.size()) {
+    const auto hashes = std::span(buffer).first(std::min(buffer.size(), record_count - index));
+    sort::hash_records(records.subspan(index * record_size), record_size, hashes);
+    RS_RETURN_IF_ERROR(add_hashes(hashes, sources.subspan(std::min(index, sources.size()))));
+  }
   for (KeySampler& sampler = state_.key_sampler;
        sampler.get_next_offset() < summary.record_count();) {
     const uint64_t index = sampler.get_next_offset();
     sampler.add_sample(index,
                        layout.get_normalized_key(&records[(index - first_index) * record_size]));
   }
-  summary.set_checksum(summary.checksum() + checksum);
   add_record_bytes(records);
   return absl::OkStatus();
 }
@@ -61,21 +86,22 @@ Status RangeChecker::add_rows(std::span<const sort::Row> rows,
                       summary.record_count(), sort::kMaxCutKeySize);
   }
   std::string_view key = previous_key.value_or(summary.last_key());
-  uint64_t checksum = 0;
+  RS_CHECK(rows.size() <= sort::kRowsPerRead);
+  std::array<uint64_t, sort::kRowsPerRead> hashes;
+  std::array<uint32_t, sort::kRowsPerRead> sources;
   for (const sort::Row& row : rows) {
     if (row.get_key() < key) return make_order_error(summary.record_count() + (&row - rows.data()));
     key = row.get_key();
-    checksum += row.hash_record();
+    hashes[&row - rows.data()] = row.hash_record();
+    sources[&row - rows.data()] = row.get_source();
     block_index_.add_record(header_bytes_ + next_record_offset_);
     if (next_record_offset_ >= state_.key_sampler.get_next_offset()) {
       state_.key_sampler.add_sample(next_record_offset_, sort::truncate_key(key));
     }
     next_record_offset_ += row.get_record().size();
   }
-  summary.set_record_count(summary.record_count() + rows.size());
-  summary.set_checksum(summary.checksum() + checksum);
   summary.mutable_last_key()->assign(sort::truncate_key(key));
-  return absl::OkStatus();
+  return add_hashes(std::span(hashes).first(rows.size()), sources);
 }
 
 void RangeChecker::add_header(std::span<const std::byte> header) {

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "output/block_checksums.h"
 #include "output/block_index.h"
+#include "output/source_column.h"
 #include "proto/job.pb.h"
 #include "sort/checksum.h"
 #include "sort/record_format.h"
@@ -19,7 +20,8 @@
 
 namespace rangesort::worker {
 
-// Checks the order of the records that a reducer writes, and computes their checksums.
+// Checks the order of the records that a reducer writes, computes their checksums, and passes their
+// source indexes on.
 class RangeChecker {
  public:
   // What is known about the records added so far.
@@ -27,15 +29,19 @@ class RangeChecker {
     proto::RangeFile summary;
     output::BlockHasher block_hasher;
     KeySampler key_sampler;
+    uint64_t source_checksum = 0;  // As in SourceColumnFile.
   };
 
-  explicit RangeChecker(sort::RecordFormat format, uint32_t range_count = 1);
+  // `column`, which may be null, must outlive the checker.
+  explicit RangeChecker(sort::RecordFormat format, uint32_t range_count = 1,
+                        output::SourceColumnWriter* column = nullptr);
 
-  // Returns kDataLoss if a key is below its predecessor. Requires: `records` is not empty.
-  Status add_records(std::span<const std::byte> records);
+  // Returns kDataLoss if a key is below its predecessor. Requires: `records` is not empty, and
+  // with a column, `sources` has their indexes.
+  Status add_records(std::span<const std::byte> records, std::span<const uint32_t> sources = {});
 
   // Likewise for rows. `previous_key` is the whole key of their predecessor. Without it, they must
-  // not share a truncated key with that. Requires: `rows` is not empty.
+  // not share a truncated key with that. Requires: there are 1 to kRowsPerRead.
   Status add_rows(std::span<const sort::Row> rows, std::optional<std::string_view> previous_key);
   // Takes what precedes the first row in the file.
   void add_header(std::span<const std::byte> header);
@@ -53,7 +59,11 @@ class RangeChecker {
                                          uint32_t range_count) const;
 
  private:
+  // Adds to the totals the next records, which have these hashes and source indexes.
+  Status add_hashes(std::span<const uint64_t> hashes, std::span<const uint32_t> sources);
+
   const sort::RecordFormat format_;
+  output::SourceColumnWriter* const column_;
   std::optional<sort::OrderChecker> order_checker_;  // Not for rows.
   State state_;
   // Of rows, which are never added again.

@@ -7,10 +7,14 @@
 #include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/memory_layout.h"
+#include "base/s3_limits.h"
+#include "base/zstd_limits.h"
 #include "fetch/fetch_protocol.h"
 #include "output/range_writer.h"
 #include "proto/fetch.pb.h"
+#include "sort/byte_hash.h"
 #include "sort/record_merger.h"
+#include "sort/source_merger.h"
 #include "storage/storage.h"
 #include "worker/batch_planner.h"
 #include "worker/external_window.h"
@@ -23,23 +27,29 @@ namespace {
 // Merged records are checked in parts of this size, while they are in the processor's cache.
 constexpr size_t kMergeStepBytes = 128 * kKiB;
 
+using Merger = std::unique_ptr<sort::RecordSource>;
+
 class RangeMerger {
  public:
   RangeMerger(const proto::ReduceTask& task, const ActiveJob& job, const WorkerResources& resources,
-              TaskContext& context, output::RangeWriter& writer)
+              TaskContext& context, output::RangeWriter& writer, output::SourceColumnWriter* column)
       : task_(task),
         job_(job),
         resources_(resources),
         context_(context),
         writer_(writer),
         unit_size_(job.format.get_unit_size()),
-        checker_(job.format, task.range_count()) {
-    if (job.format.has_rows()) row_writer_.emplace(resources.scratch, context, checker_, writer);
+        window_unit_size_(job.format.get_window_unit_size()),
+        keeps_source_offsets_(column != nullptr && !job.format.has_rows()),
+        checker_(job.format, task.range_count(), column) {
+    if (job.format.has_rows())
+      row_writer_.emplace(resources.scratch, context, checker_, writer, job.first_source_indexes);
     const uint32_t key_size = job.format.get_key_size();
     const uint32_t run_count = job.locations->get_run_count();
-    memory_bytes_ = unit_size_ * get_window_capacity(context.get_memory().memory_bytes, unit_size_,
-                                                     key_size, run_count);
-    limits_ = {.memory_bytes = memory_bytes_ - unit_size_ * task.range().max_count_error(),
+    const uint64_t capacity = get_window_capacity(context.get_memory().memory_bytes,
+                                                  window_unit_size_, key_size, run_count);
+    memory_bytes_ = capacity * window_unit_size_;
+    limits_ = {.memory_bytes = unit_size_ * (capacity - task.range().max_count_error()),
                .run_count = run_count,
                .max_window_count = fetch::get_max_window_count(job.format.get_max_cut_key_size()),
                .stored_fraction = task.stored_fraction() > 0 ? task.stored_fraction() : 1};
@@ -88,7 +98,8 @@ class RangeMerger {
     const bool is_one_window =
         std::reduce(sizes_bytes.begin(), sizes_bytes.end()) <= limits_.memory_bytes;
     fetch::Batch::Shape shape{
-        job_.ranks->seal_hash, job_.ranks->names, unit_size_, {0}, task_.range().max_count_error()};
+        job_.ranks->seal_hash,           job_.ranks->names,    unit_size_, {0},
+        task_.range().max_count_error(), keeps_source_offsets_};
     proto::Interval& interval = *cuts.mutable_interval();
     for (size_t index = begin_index; index < end_index; ++index) {
       const proto::Window& window = task_.range().windows(static_cast<int>(index));
@@ -198,8 +209,12 @@ class RangeMerger {
   Status merge_steps(ExternalWindow& window, bool is_last, std::span<std::byte> workspace) {
     for (ExternalWindow::Step step; !step.is_last;) {
       RS_ASSIGN_OR_RETURN(step, window.read_step());
-      RS_RETURN_IF_ERROR(append_segment({step.size_bytes}, [&](size_t) { return step.slices; },
-                                        is_last && step.is_last, workspace, {}));
+      RS_RETURN_IF_ERROR(append_segment({step.size_bytes},
+                                        [&](size_t) -> Merger {
+                                          return sort::make_record_merger(job_.format.get_layout(),
+                                                                          step.slices, workspace);
+                                        },
+                                        is_last&& step.is_last, {}));
     }
     return {};
   }
@@ -209,23 +224,29 @@ class RangeMerger {
     for (size_t index = 0; index < batch.get_shape().record_counts.size(); ++index) {
       sizes_bytes.push_back(batch.count_records(index) * unit_size_);
     }
-    const auto read_window = [&](size_t index) {
+    const auto merge_window = [&](size_t index) -> Result<Merger> {
       if (index == 0)
         context_.set_remaining_bytes(2 * unwritten_bytes_ +
                                      std::reduce(sizes_bytes.begin(), sizes_bytes.end()));
-      return batch.read_window(index, workspace);
+      RS_ASSIGN_OR_RETURN(const fetch::SliceList slices, batch.read_window(index, workspace));
+      const sort::RecordLayout& layout = job_.format.get_layout();
+      if (!keeps_source_offsets_) return sort::make_record_merger(layout, slices, workspace);
+      std::vector<sort::SliceSources> sources(slices.size());
+      for (uint32_t run_id = 0; run_id < sources.size(); ++run_id) {
+        sources[run_id] = {job_.first_source_indexes[run_id], batch.get_source_offsets(run_id)};
+      }
+      return sort::make_source_merger(layout, slices, sources, workspace);
     };
-    return append_segment(sizes_bytes, read_window, is_last, workspace, batch.get_unused_memory());
+    return append_segment(sizes_bytes, merge_window, is_last, batch.get_unused_memory());
   }
 
   // Merges windows of these sizes into one segment, which the storage can have produced again.
   Status append_segment(const std::vector<uint64_t>& sizes_bytes,
-                        const std::function<Result<fetch::SliceList>(size_t index)>& read_window,
-                        bool is_last, std::span<std::byte> workspace,
-                        std::span<std::byte> spare_memory) {
+                        const std::function<Result<Merger>(size_t index)>& merge_window,
+                        bool is_last, std::span<std::byte> spare_memory) {
     const uint64_t size_bytes = std::reduce(sizes_bytes.begin(), sizes_bytes.end());
     const RangeChecker::State initial_state = checker_.get_state();
-    std::unique_ptr<sort::RecordSource> merger;
+    Merger merger;
     size_t window_index = 0;
     uint64_t window_end_bytes = 0;
     const auto produce_records = [&](uint64_t offset_bytes,
@@ -237,8 +258,7 @@ class RangeMerger {
       }
       for (; offset_bytes == window_end_bytes; ++window_index) {
         merger.reset();
-        RS_ASSIGN_OR_RETURN(const fetch::SliceList slices, read_window(window_index));
-        merger = sort::make_record_merger(job_.format.get_layout(), slices, workspace);
+        RS_ASSIGN_OR_RETURN(merger, merge_window(window_index));
         window_end_bytes += sizes_bytes[window_index];
       }
       RS_ASSIGN_OR_RETURN(
@@ -246,7 +266,7 @@ class RangeMerger {
           merger->read_records(space.first(std::min(space.size(), kMergeStepBytes))));
       const std::span<const std::byte> records = space.first(record_count * unit_size_);
       RS_CHECK(!records.empty() && offset_bytes + records.size() <= window_end_bytes);
-      RS_RETURN_IF_ERROR(checker_.add_records(records));
+      RS_RETURN_IF_ERROR(checker_.add_records(records, merger->get_sources()));
       context_.set_activity(Activity::kOutputWrite);
       RS_RETURN_IF_ERROR(context_.add_progress(records.size()));
       return records.size();
@@ -271,6 +291,8 @@ class RangeMerger {
   TaskContext& context_;
   output::RangeWriter& writer_;
   const uint32_t unit_size_;
+  const uint32_t window_unit_size_;
+  const bool keeps_source_offsets_;
   std::vector<uint64_t> window_sizes_bytes_;
   uint64_t memory_bytes_ = 0;  // For the records and blocks of a batch.
   BatchLimits limits_;
@@ -278,6 +300,31 @@ class RangeMerger {
   RangeChecker checker_;
   std::optional<RowBatchWriter> row_writer_;  // Only for rows.
 };
+
+// Returns nothing unless the job has several sources. Takes the column's buffer from `buffer`.
+Result<std::optional<output::SourceColumnWriter>> create_source_column(
+    const proto::ReduceTask& task, const ActiveJob& job, storage::Storage& storage,
+    const TaskContext& context, std::span<std::byte>& buffer) {
+  if (job.source_count <= 1) return std::nullopt;
+  uint64_t unit_count = 0;
+  for (const proto::Window& window : task.range().windows()) {
+    unit_count += window.unit_count() + task.range().max_count_error();
+  }
+  const uint64_t max_bytes = output::get_source_column_bytes(
+      job.format.has_rows() ? unit_count / sort::kRowHeaderBytes : unit_count, job.source_count);
+  const uint64_t encoder_bytes =
+      task.compression() == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
+  const uint64_t buffer_bytes =
+      std::min(get_source_buffer_bytes(buffer.size() - encoder_bytes),
+               std::max(round_up(max_bytes + kMinUploadSpanBytes, kPageBytes), 512 * kKiB));
+  proto::SourceColumnFile column;
+  column.set_url(task.output_url() + ".sources");
+  column.set_source_count(job.source_count);
+  const std::string range = task.range().SerializeAsString();
+  column.set_seed(sort::hash_bytes(std::as_bytes(std::span(range)), job.ranks->seal_hash));
+  return output::SourceColumnWriter::create(
+      storage, std::move(column), take_prefix(buffer, buffer_bytes), context.get_stop_token());
+}
 
 }  // namespace
 
@@ -292,14 +339,19 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   context.set_activity(Activity::kOutputWrite);
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage,
                       attach_failure_cause(storage::get_storage(url), ErrorSource::kOutput));
+  std::span<std::byte> buffer = output_buffer->get_span();
+  RS_ASSIGN_OR_RETURN(
+      std::optional<output::SourceColumnWriter> column,
+      attach_failure_cause(create_source_column(task, job, *storage, context, buffer),
+                           ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       const std::unique_ptr<output::RangeWriter> writer,
-      attach_failure_cause(output::RangeWriter::create(
-                               *storage, {url, task.compression(), job.format.get_unit_size()},
-                               output_buffer->get_span()),
-                           ErrorSource::kOutput));
+      attach_failure_cause(
+          output::RangeWriter::create(
+              *storage, {url, task.compression(), job.format.get_unit_size()}, buffer),
+          ErrorSource::kOutput));
 
-  RangeMerger merger(task, job, resources, context, *writer);
+  RangeMerger merger(task, job, resources, context, *writer, column ? &*column : nullptr);
   RS_RETURN_IF_ERROR(merger.write_windows(result.attempt().index()));
   context.set_activity(Activity::kOutputWrite);
   RS_RETURN_IF_ERROR(attach_failure_cause(writer->finish(), ErrorSource::kOutput));
@@ -313,6 +365,12 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   if (const std::optional<uint64_t> checksum = writer->get_stored_checksum(file.block_digest())) {
     file.set_stored_checksum(*checksum);
   }
+  if (column) {
+    RS_ASSIGN_OR_RETURN(*file.mutable_sources(),
+                        attach_failure_cause(column->finish(), ErrorSource::kOutput));
+    file.mutable_sources()->set_checksum(merger.get_checker().get_state().source_checksum);
+  }
+  if (job.source_count > 0) file.mutable_sources()->set_source_count(job.source_count);
   return inject_fault("reduce.done", url);
 }
 

@@ -71,19 +71,29 @@ class RecordExtractor {
 
 // Block checksums do not cover the slice headers, which say where slices and windows end.
 Result<fetch::SliceList> read_checked_window(fetch::Batch& batch, size_t window_index,
+                                             std::span<const uint32_t> first_source_indexes,
                                              std::span<std::byte> workspace) {
   RS_ASSIGN_OR_RETURN(fetch::SliceList slices, batch.read_window(window_index, workspace));
-  const auto invalid_slice = std::ranges::find_if_not(slices, sort::has_whole_rows);
-  if (invalid_slice == slices.end()) return slices;
-  return make_error(StatusCode::kDataLoss, "the slice of run_id={} ends within a row",
-                    invalid_slice - slices.begin());
+  for (size_t run_id = 0; run_id < slices.size(); ++run_id) {
+    const std::span<const std::byte> rows = slices[run_id];
+    if (!sort::has_whole_rows(rows)) {
+      return make_error(StatusCode::kDataLoss, "the slice of run_id={} ends within a row", run_id);
+    }
+    // The rows are in the task's memory, and a window of rows is read once.
+    if (first_source_indexes.empty() || first_source_indexes[run_id] == 0) continue;
+    sort::add_to_sources({const_cast<std::byte*>(rows.data()), rows.size()},
+                         first_source_indexes[run_id]);
+  }
+  return slices;
 }
 
 }  // namespace
 
 RowBatchWriter::RowBatchWriter(ScratchSpace& scratch, TaskContext& context, RangeChecker& checker,
-                               output::RangeWriter& writer)
-    : context_(context),
+                               output::RangeWriter& writer,
+                               std::span<const uint32_t> first_source_indexes)
+    : first_source_indexes_(first_source_indexes),
+      context_(context),
       checker_(checker),
       writer_(writer),
       chunk_options_{scratch, /*is_shuffle_local=*/true, /*needs_compression=*/false,
@@ -129,7 +139,8 @@ Status RowBatchWriter::write_batch(fetch::Batch& batch, const proto::FetchReques
   const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
   for (size_t index = 0; index < window_count; ++index) {
     context_.set_activity(Activity::kMerge);
-    RS_ASSIGN_OR_RETURN(const fetch::SliceList slices, read_checked_window(batch, index, staging));
+    RS_ASSIGN_OR_RETURN(const fetch::SliceList slices,
+                        read_checked_window(batch, index, first_source_indexes_, staging));
     const std::unique_ptr<sort::RowSource> merger = sort::make_row_merger(slices);
     const uint64_t row_bytes = batch.count_records(index);
     if (!uses_chunks) {

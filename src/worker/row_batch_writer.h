@@ -23,7 +23,7 @@ class RowBatchWriter {
  public:
   // All arguments must outlive this object.
   RowBatchWriter(ScratchSpace& scratch, TaskContext& context, RangeChecker& checker,
-                 output::RangeWriter& writer);
+                 output::RangeWriter& writer, std::span<const uint32_t> first_source_indexes);
 
   // Call it at most once, and first.
   Status write_header(std::span<const std::byte> header);
@@ -45,6 +45,7 @@ class RowBatchWriter {
                     std::span<std::byte> staging, std::span<std::byte> key_buffer,
                     std::optional<std::string_view> previous_key = {});
 
+  const std::span<const uint32_t> first_source_indexes_;  // As in RunRanks.
   TaskContext& context_;
   RangeChecker& checker_;
   output::RangeWriter& writer_;

@@ -15,8 +15,9 @@ class ChunkMerge final : public sort::RowSource {
   ChunkMerge(std::vector<SortedFile> chunks, std::unique_ptr<ChunkScanner> scanner)
       : chunks_(std::move(chunks)),
         scanner_(std::move(scanner)),
-        merger_(sort::make_row_merger(
-            chunks_.size(), std::bind_front(&ChunkScanner::read_block, scanner_.get()))) {}
+        merger_(sort::make_row_merger(chunks_.size(), [this](size_t index) {
+          return scanner_->read_block(index, nullptr);
+        })) {}
 
   Result<size_t> read_rows(std::span<sort::Row> rows) override { return merger_->read_rows(rows); }
 

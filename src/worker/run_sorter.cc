@@ -8,6 +8,7 @@
 #include "base/memory_layout.h"
 #include "sort/checksum.h"
 #include "sort/record_merger.h"
+#include "worker/source_offsets.h"
 
 namespace rangesort::worker {
 
@@ -50,17 +51,24 @@ void RunSorter::add_records(uint64_t record_count) {
   if (is_load_filtered_) sorter_->index_records(load_record_count_);
 }
 
+void RunSorter::start_source() {
+  if (chunk_plan_->format.stores_sources()) source_starts_.push_back(load_record_count_);
+}
+
 // Moves the records from min_key on to the start of the load. That waits for its end, because a
 // repeated request may write the buffer again. The last record stays, so that no file is empty.
 void RunSorter::omit_records() {
   const sort::RecordLayout& layout = chunk_plan_->format.get_layout();
   std::array<uint64_t, sort::kHashBatchCount> hashes{};
   uint64_t kept_count = 0;
+  auto source_start = source_starts_.begin();
   for (uint64_t first = 0; first < load_record_count_; first += hashes.size()) {
     const uint64_t count = std::min<uint64_t>(hashes.size(), load_record_count_ - first);
     sort::hash_records(load_.subspan(first * record_size_), record_size_,
                        std::span(hashes).first(count));
     for (uint64_t index = first; index < first + count; ++index) {
+      while (source_start != source_starts_.end() && *source_start == index)
+        *source_start++ = kept_count;
       const std::byte* const record = &load_[index * record_size_];
       if (layout.compare_key(record, omitted_.min_key) >= 0 || index + 1 == load_record_count_) {
         std::memmove(&load_[kept_count++ * record_size_], record, record_size_);
@@ -82,15 +90,22 @@ void RunSorter::start_sort() {
 Status RunSorter::spill_load() {
   start_sort();
   const run::RunSummary summary = {chunks_.size(), std::exchange(load_record_count_, 0)};
-  RS_ASSIGN_OR_RETURN(SortedFile chunk,
-                      write_sorted_file(options_, *chunk_plan_, summary, *sorter_, staging_));
+  RS_ASSIGN_OR_RETURN(SortedFile chunk, write_load(*chunk_plan_, summary));
   chunks_.push_back(std::move(chunk));
+  std::ranges::fill(source_starts_, 0);
   return {};
+}
+
+Result<SortedFile> RunSorter::write_load(const run::RunPlan& plan, const run::RunSummary& summary) {
+  if (source_starts_.empty()) return write_sorted_file(options_, plan, summary, *sorter_, staging_);
+  return write_sorted_file(
+      options_, plan, summary,
+      *add_source_offsets(*sorter_, record_size_, summary.record_count, source_starts_), staging_);
 }
 
 Result<SortedFile> RunSorter::write_unchecked_run(const run::RunPlan& plan,
                                                   const run::RunSummary& summary) {
-  if (chunks_.empty()) return write_sorted_file(options_, plan, summary, *sorter_, staging_);
+  if (chunks_.empty()) return write_load(plan, summary);
   RS_RETURN_IF_ERROR(spill_load());
   const size_t fan_in = get_max_merge_fan_in(memory_.size());
   while (chunks_.size() > fan_in) {
@@ -123,9 +138,13 @@ Result<SortedFile> RunSorter::merge_chunks(std::span<const SortedFile> chunks,
   RS_ASSIGN_OR_RETURN(
       const std::unique_ptr<ChunkScanner> scanner,
       ChunkScanner::open(options_, chunk_plan_, chunks, memory_.subspan(staging_.size())));
+  const sort::RecordLayout& layout = chunk_plan_->format.get_layout();
   const std::unique_ptr<sort::RecordSource> merger =
-      sort::make_record_merger(chunk_plan_->format.get_layout(), chunks.size(),
-                               std::bind_front(&ChunkScanner::read_block, scanner.get()));
+      source_starts_.empty()
+          ? sort::make_record_merger(
+                layout, chunks.size(),
+                [&](size_t index) { return scanner->read_block(index, nullptr); })
+          : merge_source_offsets(layout, *scanner, chunks.size());
   return write_sorted_file(options_, plan, summary, *merger, staging_);
 }
 

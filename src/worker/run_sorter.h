@@ -42,9 +42,13 @@ class RunSorter final : public RunBuilder {
   // Takes the next records of that buffer, which should still be in the processor's cache.
   void add_records(uint64_t record_count);
 
+  // Says that the next records, which are not the run's first, are those of another file.
+  void start_source();
+
   // Drops all records so far.
   void discard_records() {
     load_record_count_ = 0;
+    source_starts_.clear();
     chunks_.clear();
   }
 
@@ -54,6 +58,7 @@ class RunSorter final : public RunBuilder {
  private:
   void omit_records();
   Status spill_load();
+  Result<SortedFile> write_load(const run::RunPlan& plan, const run::RunSummary& summary);
   Result<SortedFile> write_unchecked_run(const run::RunPlan& plan, const run::RunSummary& summary);
   Result<SortedFile> merge_chunks(std::span<const SortedFile> chunks, const run::RunPlan& plan,
                                   run::RunSummary summary);
@@ -67,6 +72,8 @@ class RunSorter final : public RunBuilder {
   std::unique_ptr<sort::RecordSorter> sorter_;  // Of the current load.
   std::span<std::byte> load_;
   uint64_t load_record_count_ = 0;
+  // By source offset from 1 on, its first record in the load. 0 if it began in an earlier one.
+  std::vector<uint32_t> source_starts_;
   bool is_load_filtered_ = false;
   run::OmittedRecords omitted_;
   uint64_t omitted_checksum_ = 0;

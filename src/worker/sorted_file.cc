@@ -26,6 +26,8 @@ class MonitoredRecordSource final : public sort::RecordSource {
     return record_count;
   }
 
+  std::span<const uint32_t> get_sources() const override { return source_.get_sources(); }
+
  private:
   sort::RecordSource& source_;
   const SortedFileOptions& options_;
@@ -141,10 +143,11 @@ Result<std::unique_ptr<ChunkScanner>> ChunkScanner::open(
   return scanner;
 }
 
-Result<std::span<const std::byte>> ChunkScanner::read_block(size_t chunk_index) {
+Result<std::span<const std::byte>> ChunkScanner::read_block(size_t chunk_index,
+                                                            std::vector<uint32_t>* source_offsets) {
   Scan& scan = scans_[chunk_index];
   options_.set_activity(Activity::kScratchRead);
-  auto records = scan.reader->read_next_block(scan.cursor, scan.buffer, workspace_);
+  auto records = scan.reader->read_next_block(scan.cursor, scan.buffer, workspace_, source_offsets);
   options_.set_activity(Activity::kSort);
   return attach_failure_cause(std::move(records), ErrorSource::kScratch);
 }

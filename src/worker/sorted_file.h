@@ -69,8 +69,9 @@ class ChunkScanner {
                                                     std::span<const SortedFile> chunks,
                                                     std::span<std::byte> memory);
 
-  // See sort::RefillFunction.
-  Result<std::span<const std::byte>> read_block(size_t chunk_index);
+  // See sort::RefillFunction and RunReader::read_next_block.
+  Result<std::span<const std::byte>> read_block(size_t chunk_index,
+                                                std::vector<uint32_t>* source_offsets);
 
  private:
   struct Scan {

@@ -34,6 +34,9 @@ struct ActiveJob {
   sort::RecordFormat format;
   std::shared_ptr<const RankedRuns> ranks;
   std::shared_ptr<fetch::RunLocationTable> locations;
+  // These two are as in RunRanks.
+  std::vector<uint32_t> first_source_indexes;
+  uint32_t source_count = 0;
 };
 
 // What a task spends its time on. Results and heartbeats report it.

@@ -35,7 +35,8 @@ class TextMapper final : public input::TextConsumer {
                 end_fraction) {
     // The records of a digest have fitted into a map.
     if (!task_.writes_no_runs()) {
-      syntax_.format.limit_row_bytes(sort::get_max_row_bytes(sorter_memory_.size()));
+      syntax_.format.limit_row_bytes(sort::get_max_row_bytes(sorter_memory_.size()) -
+                                     (stores_sources_ ? sizeof(uint32_t) : 0));
     }
     split_.set_split_id(task_.split_id());
   }
@@ -57,7 +58,9 @@ class TextMapper final : public input::TextConsumer {
     return writer_.finish_split(status);
   }
 
-  Status add_row(const sort::RowContent& row, uint64_t hash) override {
+  Status add_row(const sort::RowContent& content, uint64_t hash) override {
+    sort::RowContent row = content;
+    if (stores_sources_) row.source = 0;
     const uint64_t row_bytes = row.get_row_bytes();
     if (run_.record_count > 0 &&
         run_.row_bytes + row_bytes + (run_.record_count + 1) * sort::kSortBytesPerRow >
@@ -65,9 +68,12 @@ class TextMapper final : public input::TextConsumer {
       RS_RETURN_IF_ERROR(writer_.defer_shortage(finish_run(/*is_last=*/false)));
       RS_RETURN_IF_ERROR(start_run());
     }
+    if (std::exchange(has_extent_ended_, false) && run_.record_count > 0) ++run_.source_offset;
+    if (stores_sources_) row.source = run_.source_offset;
     ++run_.record_count;
     run_.checksum += hash;
-    run_.ordered_hash = std::rotl(run_.ordered_hash * kOrderMultiplier, 32) + hash;
+    run_.ordered_hash =
+        std::rotl(run_.ordered_hash * kOrderMultiplier, 32) + hash + row.source.value_or(0);
     run_.record_bytes += row.record.size();
     run_.row_bytes += row_bytes;
     run_.max_row_bytes = std::max(run_.max_row_bytes, row_bytes);
@@ -76,6 +82,7 @@ class TextMapper final : public input::TextConsumer {
 
   Status end_extent(int extent_index, proto::MappedSplit::Content content, const Status& status,
                     bool lacks_memory) override {
+    has_extent_ended_ = true;
     const proto::TextPart& part = content.text_part();
     if (lacks_memory || (part.has_fatal_defect() && part.first_line() == 0)) {
       return make_unproved_failure(status, part, lacks_memory);
@@ -114,6 +121,7 @@ class TextMapper final : public input::TextConsumer {
     uint64_t row_bytes = 0;
     uint64_t max_row_bytes = 0;
     uint64_t reported_bytes = 0;  // Of row_bytes.
+    uint32_t source_offset = 0;   // Of the last row; see worker/source_offsets.h.
   };
 
   // No bad file: the coordinator knows whether the part starts with a record, and at which line.
@@ -175,6 +183,7 @@ class TextMapper final : public input::TextConsumer {
   std::span<std::byte> sorter_memory_;
   const std::span<std::byte> buffer_;
   const uint64_t max_run_bytes_;  // Of its rows and their sort.
+  const bool stores_sources_ = state_.run_set.get_format().stores_sources();
   text::RecordSyntax syntax_;
   proto::MappedSplit split_;
   SplitWriter writer_;
@@ -182,6 +191,7 @@ class TextMapper final : public input::TextConsumer {
   Run run_;
   std::unique_ptr<RowRunSorter> sorter_;
   bool is_sorting_ = false;
+  bool has_extent_ended_ = false;  // Since the last row.
 };
 
 }  // namespace

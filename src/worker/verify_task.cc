@@ -7,6 +7,7 @@
 #include "base/sizes.h"
 #include "input/input_errors.h"
 #include "output/checksum_staging.h"
+#include "output/source_column.h"
 #include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/gateway_reply.h"
@@ -117,6 +118,11 @@ Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
       expected.has_stored_checksum()
           ? verify_stored_bytes(storage, file, expected, block_bytes, buffer, context)
           : verify_records(task, file, block_bytes, buffer, context));
+  if (proto::SourceColumnFile column = expected.sources(); !column.url().empty()) {
+    RS_ASSIGN_OR_RETURN(const proto::InputFile stored, pin_accepted_file(column.url()));
+    column.set_version(stored.version());
+    RS_RETURN_IF_ERROR(output::verify_source_column(column));
+  }
   if (!expected.has_block_checksums_url()) return {};
   return output::verify_staged_checksums(storage, expected,
                                          output::get_checksum_bytes(expected, record_size));

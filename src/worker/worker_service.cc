@@ -388,7 +388,9 @@ Status WorkerService::apply_ranks(const proto::RunRanks& ranks) {
       ActiveJob{run_set_->get_format(),
                 std::make_shared<const RankedRuns>(
                     RankedRuns{seal_hash, {ranks.run_names().begin(), ranks.run_names().end()}}),
-                std::make_shared<fetch::RunLocationTable>(seal_hash, ranks.run_names_size())});
+                std::make_shared<fetch::RunLocationTable>(seal_hash, ranks.run_names_size()),
+                {ranks.first_source_indexes().begin(), ranks.first_source_indexes().end()},
+                ranks.source_count()});
   runs_->activate_set({run_set_->get_id(), plan_, job_->ranks});
   return absl::OkStatus();
 }

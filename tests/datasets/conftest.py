@@ -1,6 +1,12 @@
 import pytest
 
+from support.datasets import REBUILD, RETRACT
 from support.nights import Nights
+
+
+@pytest.fixture(params=[RETRACT, REBUILD], ids=["retract", "rebuild"])
+def correction_option(request):
+    return request.param
 
 
 @pytest.fixture

@@ -5,12 +5,18 @@ import hashlib
 import numpy as np
 import pytest
 
-from support.datasets import Dataset, make_scans
-from support.nights import DAYS, HEADER
+from support.datasets import REBUILD, Dataset, make_scans
+from support.nights import DAYS, HEADER, Nights
 from support.pending_files import list_pending_files
 
 FIRST, SECOND = DAYS[:2]
 REPLACE = ("--changed-files", "replace")
+
+
+@pytest.fixture
+def nights(cluster, correction_option):
+    cluster.start(1)
+    return Nights(cluster, *correction_option)
 
 
 @pytest.mark.all_storages
@@ -86,6 +92,7 @@ def test_rebuild_requires_checksums_only_for_new_content(nights):
     nights.check_records([kept, corrected])
 
 
+@pytest.mark.parametrize("correction_option", [REBUILD], ids=["rebuild"])
 def test_rebuild_is_refused_if_a_source_remains_only_with_another_header(nights):
     records = nights.add_files(f"{FIRST}/a.dat")
     nights.sort_new_files(f"{FIRST}/b.dat")

@@ -1,19 +1,20 @@
-"""Corrections, withdrawals and rebuilds replace outputs in one version, and keep the tie order."""
+"""Corrections, withdrawals and rebuilds change records in one version, and keep the tie order."""
 
 import numpy as np
 import pytest
 
-from support.datasets import Dataset, make_scans
+from support.datasets import REBUILD, RETRACT, Dataset, make_scans
 from support.pending_files import list_pending_files
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
 REPLACE = ("--changed-files", "replace")
+only_rebuild = pytest.mark.parametrize("correction_option", [REBUILD], ids=["rebuild"])
 
 
 @pytest.fixture
-def dataset(cluster):
+def dataset(cluster, correction_option):
     cluster.start(1)
-    return Dataset(cluster)
+    return Dataset(cluster, *correction_option)
 
 
 def sort_rounds(dataset, *rounds):
@@ -39,7 +40,8 @@ def test_correction_takes_effect_in_one_version(dataset, is_grown):
     corrected = dataset.deliver_file(f"{FIRST}/b.dat", np.vstack([kept, make_scans(50)]))
     dataset.run_sync(expected_status=4)
     dataset.run_sync(*REPLACE)
-    assert list_live_outputs(dataset) == [f"{FIRST}-revision-1"]
+    kept_names = [FIRST, f"{FIRST}-late-1"] if dataset.options == RETRACT else []
+    assert list_live_outputs(dataset) == [*kept_names, f"{FIRST}-revision-1"]
     for version in range(first_version, dataset.get_version()):
         dataset.check_records(old_parts, "--as-of", version)
     assert dataset.check_records([parts["c"], parts["a"], corrected]) == ""
@@ -54,6 +56,7 @@ def test_reverted_file_is_sorted_again(dataset):
         dataset.check_records([parts["b"], records])
 
 
+@only_rebuild
 def test_restored_content_ends_a_pending_change_without_a_rebuild(dataset):
     parts = sort_rounds(dataset, "a")
     dataset.deliver_file(f"{FIRST}/a.dat")
@@ -63,6 +66,7 @@ def test_restored_content_ends_a_pending_change_without_a_rebuild(dataset):
     assert dataset.list_outputs() == [FIRST]
 
 
+@only_rebuild
 def test_correction_of_a_late_file_needs_no_earlier_output(dataset):
     parts = sort_rounds(dataset, "a", "b")
     dataset.delete_file(f"{FIRST}/a.dat")
@@ -98,6 +102,7 @@ def test_old_content_stays_under_its_copy_and_survives_a_rebuild(dataset, copy_d
 
 
 @pytest.mark.all_storages
+@only_rebuild
 @pytest.mark.parametrize("is_reverted", [False, True])
 def test_content_leaves_with_its_last_file_in_another_partition(dataset, is_reverted):
     parts = sort_rounds(dataset, "ab")
@@ -124,6 +129,7 @@ def test_correction_of_a_renamed_file_replaces_its_source(dataset):
     dataset.check_records([parts["b"], corrected])
 
 
+@pytest.mark.parametrize("correction_option", [RETRACT], ids=["retract"])
 @pytest.mark.parametrize("has_sync_after_move", [False, True])
 @pytest.mark.parametrize("policy", ["refuse", "keep"])
 def test_files_of_a_moved_input_keep_their_history(dataset, has_sync_after_move, policy):
@@ -162,6 +168,7 @@ def test_copy_withdraws_content_that_was_corrected_and_reverted(dataset):
     dataset.check_records([parts["b"]])
 
 
+@only_rebuild
 def test_refused_rebuild_names_the_file_that_last_had_the_absent_content(dataset):
     parts = sort_rounds(dataset, "ab")
     dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
@@ -197,6 +204,7 @@ def test_rebuild_reads_renamed_and_kept_files_in_their_order(dataset):
     dataset.check_records([parts["a"], parts["b"], parts["b"], corrected])
 
 
+@only_rebuild
 def test_correction_without_the_other_sources_is_refused_and_delays_no_late_file(dataset):
     parts = sort_rounds(dataset, "ab")
     dataset.delete_file(f"{FIRST}/a.dat")
@@ -227,7 +235,9 @@ def test_withdrawn_content_is_not_sorted_until_it_is_restored(dataset):
     late = dataset.deliver_file(f"{FIRST}/d.dat")
     for _ in range(2):
         assert b"copy.dat" in dataset.withdraw_file(f"{FIRST}/a.dat").stdout
-        assert list_live_outputs(dataset) == [f"{FIRST}-revision-1", f"{FIRST}-late-1"]
+        assert list_live_outputs(dataset) == (
+            [FIRST, f"{FIRST}-late-1", f"{FIRST}-revision-1"] if dataset.options == RETRACT
+            else [f"{FIRST}-revision-1", f"{FIRST}-late-1"])
         dataset.check_records([parts["b"], parts["c"]])
     dataset.deliver_file(f"{SECOND}/again.dat.gz", parts["a"])
     assert "file_count=2 with withdrawn content" in dataset.run_sync().stderr
@@ -238,7 +248,7 @@ def test_withdrawn_content_is_not_sorted_until_it_is_restored(dataset):
 
 
 def test_withdrawal_of_an_archived_partition_leaves_an_empty_output(cluster):
-    dataset = Dataset(cluster)
+    dataset = Dataset(cluster, *REBUILD)
     sort_rounds(dataset, "ab")
     second = dataset.deliver_file(f"{SECOND}/a.dat")
     dataset.run_sync()

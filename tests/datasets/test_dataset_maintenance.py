@@ -3,9 +3,10 @@
 import json
 import signal
 
+import numpy as np
 import pytest
 
-from support.datasets import Dataset
+from support.datasets import REBUILD, Dataset
 
 pytestmark = pytest.mark.all_storages
 FIRST, SECOND = "2027-03-01", "2027-03-02"
@@ -30,9 +31,9 @@ def read_all_files(dataset):
             for path in dataset.storage.list_files(dataset.root)}
 
 
-def correct_file(dataset, path):
+def correct_file(dataset, path, *options):
     records = dataset.deliver_file(path)
-    dataset.run_sync("--changed-files", "replace")
+    dataset.run_sync("--changed-files", "replace", *options)
     return records
 
 
@@ -110,10 +111,11 @@ def test_restored_file_is_sorted_once(dataset):
 
 def test_vacuum_deletes_only_released_files_after_the_retention(dataset):
     expired = dataset.deliver_file(f"{FIRST}/a.dat")
+    expired = np.vstack([expired, dataset.deliver_file(f"{FIRST}/b.dat")])
     replaced = dataset.deliver_file(f"{SECOND}/a.dat")
     dataset.run_sync()
     version = dataset.get_version()
-    corrected = correct_file(dataset, f"{SECOND}/a.dat")
+    corrected = correct_file(dataset, f"{SECOND}/a.dat", *REBUILD)
     dataset.run_command("expire", "--partition", "2026-*", expected_status=2)
     assert run_json(dataset, "expire", "--partition", FIRST, "--dry-run")["expired"] == [FIRST]
     dataset.check_records([expired, corrected])
@@ -128,7 +130,7 @@ def test_vacuum_deletes_only_released_files_after_the_retention(dataset):
     assert [path for path in dataset.storage.list_files("sorted")
             if path.split("/")[1] in (FIRST, SECOND)] == [f"sorted/{SECOND}/notes.txt"]
     assert dataset.run_read("--as-of", version, expected_status=1).stdout == b""
-    dataset.deliver_file(f"{SECOND}/sent-again.dat", expired)
+    dataset.deliver_file(f"{SECOND}/sent-again.dat", expired[:500])
     dataset.run_sync()
     dataset.check_records([corrected])
 
@@ -138,7 +140,7 @@ def test_vacuum_deletes_only_released_files_after_the_retention(dataset):
 def test_next_vacuum_finishes_a_killed_one(dataset, fault):
     dataset.deliver_file(f"{FIRST}/a.dat")
     dataset.run_sync()
-    corrected = correct_file(dataset, f"{FIRST}/a.dat")
+    corrected = correct_file(dataset, f"{FIRST}/a.dat", *REBUILD)
     process = dataset.cluster.start_process("dataset", "vacuum", dataset.url, "--retention", "0s",
                                             faults=fault)
     assert process.wait_for_exit() == -signal.SIGKILL

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from support.credential_service import issue_credentials
-from support.datasets import Dataset, check_sorted_content
+from support.datasets import REBUILD, Dataset, check_sorted_content
 from support.outputs import get_output_url, publish_records, serialize_manifest
 from support.records import Job, make_records
 from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
@@ -32,10 +32,10 @@ class History:
         self.version = dataset.get_version()
         self.parts = [self.a, self.b, self.late, self.c]
 
-    def correct_file(self):
-        """Supersedes both outputs of FIRST. Returns the parts of the new version."""
+    def correct_file(self, correction_option=REBUILD):
+        """By default supersedes both outputs of FIRST. Returns the parts of the new version."""
         corrected = self.dataset.deliver_file(f"{FIRST}/a.dat")
-        self.dataset.run_sync(*CORRECT)
+        self.dataset.run_sync(*CORRECT, *correction_option)
         return [self.b, self.late, corrected, self.c]
 
     def vacuum_outputs(self):

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from support.checker import read_manifest
-from support.datasets import Dataset, check_sorted_content, make_scans
+from support.datasets import REBUILD, Dataset, check_sorted_content, make_scans
 from support.outputs import publish_records
 from support.records import Job, make_records
 from test_dataset_read import FIRST, SECOND, History
@@ -100,6 +100,7 @@ def test_correction_before_the_seal_reaches_the_merge(cluster):
 
 def test_withdrawal_after_the_seal_is_reported_by_the_merge(cluster):
     history = History(cluster)
+    history.dataset.run_sync(*REBUILD)
     cluster.workers[0].terminate()
     gate = cluster.create_gate()
     [worker] = cluster.start(1, faults=gate.make_rule("reduce.start"))

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from support.datasets import Dataset
+from support.datasets import REBUILD, Dataset
 from support.s3_proxy import Reply, insert_s3_proxy
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
@@ -35,7 +35,7 @@ def test_no_log_is_created(cluster, minio_server):
 
 
 def test_no_entry_is_appended(cluster, minio_server):
-    dataset = Dataset(cluster, "--max-bad-files", 1)
+    dataset = Dataset(cluster, "--max-bad-files", 1, *REBUILD)
     parts = [dataset.deliver_file(f"{day}/a.dat") for day in (FIRST, SECOND)]
     dataset.deliver_file(f"{FIRST}/withdrawn.dat")
     dataset.deliver_file(f"{FIRST}/cut.dat", cut_bytes=1)

@@ -273,7 +273,9 @@ def test_dry_run_prints_the_actions_and_writes_nothing(dataset):
     paths = dataset.storage.list_files("sorted")
     dataset.deliver_file(f"{FIRST}/a.dat")
     assert get_actions(dataset, "--dry-run") == {FIRST: "record"}
-    assert get_actions(dataset, "--dry-run", "--changed-files", "replace") == {FIRST: "rebuild"}
+    assert get_actions(dataset, "--dry-run", "--changed-files", "replace") == {FIRST: "retract"}
+    assert get_actions(dataset, "--dry-run", "--changed-files", "replace",
+                       "--corrections", "rebuild") == {FIRST: "rebuild"}
     assert dataset.storage.list_files("sorted") == paths
 
 
@@ -373,7 +375,8 @@ def test_invalid_command_creates_no_dataset(cluster, template, options, message)
 
 def test_configuration_of_a_dataset_also_serves_its_merge(dataset, tmp_path):
     config_path = tmp_path / "nightly.toml"
-    config_path.write_text(f'key = "{KEY}"\nchanged_files = "replace"\nretention = "1ms"\n')
+    config_path.write_text(f'key = "{KEY}"\nchanged_files = "replace"\nretention = "1ms"\n'
+                           'corrections = "rebuild"\n')
     for _ in range(2):
         records = dataset.deliver_file(f"{FIRST}/a.dat")
         dataset.run_sync("--config", config_path)

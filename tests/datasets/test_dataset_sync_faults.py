@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from support.cluster import Cluster
-from support.datasets import Dataset, make_scans
+from support.datasets import REBUILD, Dataset, make_scans
 from support.nightly import start_nightly
 from support.pending_files import list_pending_files
 from support.process import wait_until
@@ -223,7 +223,7 @@ def test_alias_is_not_recorded_for_a_source_that_was_replaced_since_the_plan(clu
 @pytest.mark.parametrize("change", ["deleted", "rewritten"])
 def test_rebuild_publishes_nothing_if_a_source_is_lost_during_its_job(cluster, change):
     cluster.start(1)
-    dataset = Dataset(cluster)
+    dataset = Dataset(cluster, *REBUILD)
     parts = [dataset.deliver_file(f"{FIRST}/{name}.dat") for name in "abc"]
     dataset.run_sync()
     corrected = dataset.deliver_file(f"{FIRST}/a.dat")

@@ -32,12 +32,12 @@ def test_failed_job_whose_files_are_gone_is_cancelled_or_reports_its_good_files(
 @pytest.mark.parametrize("next_file", ["new", "reordered_copy"])
 def test_failed_night_keeps_its_ranges_although_the_next_night_is_sorted(cluster, next_file):
     gate = cluster.create_gate()
-    [worker] = cluster.start(1, faults=f"{gate.make_rule('output.create', 3)},"
-                                       "output.create=enospc@3+")
+    [worker] = cluster.start(1, faults=f"{gate.make_rule('reduce.start', 3)},"
+                                       "output.create=enospc@5+")  # Two files for each range.
     nights = Nights(cluster, "--duplicate-files", "skip", "--ranges", RANGE_COUNT)
     records = nights.add_files(f"{DAY}/b.dat", f"{DAY}/a.dat")
     nightly = nights.start_nightly(DAY)
-    wait_until(lambda: worker.count_faults("output.create", "block") >= 2, "both slots block")
+    wait_until(lambda: worker.count_faults("reduce.start", "block") >= 2, "both slots block")
     gate.open()
     assert nightly.wait_for_exit() == 1 and "output_unwritable" in nightly.read_log()
     [job] = nights.list_jobs()

@@ -110,6 +110,7 @@ def list_leftovers(job):
     manifest = read_manifest(job)
     listed_paths = {"_manifest.json", *(entry["path"] for entry in manifest["ranges"]),
                     *(entry["path"] for entry in manifest.get("checksum_files", [])),
+                    *(entry.get("sources", {}).get("path") for entry in manifest["ranges"]),
                     manifest.get("rejected", {}).get("path"),
                     *(value for value in manifest.values() if isinstance(value, str))}
     paths = {path.removeprefix(f"{job.output}/") for path in job.storage.list_files(job.output)}

@@ -14,6 +14,7 @@ COMPRESSORS_BY_EXTENSION = {"gz": compress_gzip, "zst": compress_zstd}
 # Few enough values that every file shares keys with every other, so that reads show the tie order.
 PARCEL_COUNT = 100
 OUTPUT_PATTERN = re.compile(r"((?:[^./][^/]*/)*[^./][^/]*)/_manifest\.json")
+RETRACT, REBUILD = ("--corrections", "retract"), ("--corrections", "rebuild")
 _seeds = itertools.count(1_000_000, 2)
 
 

@@ -36,7 +36,7 @@ ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const pro
       cluster(cluster),
       job(job),
       details(details),
-      format(sort::RecordFormat::parse(proto::make_record_format(job.request())).value()),
+      format(sort::RecordFormat::parse(proto::make_run_format(job.request())).value()),
       first_field(find_first_field(job.request())),
       statistics(context, cluster, job, details),
       budget(context, job) {}

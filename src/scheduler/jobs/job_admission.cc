@@ -82,17 +82,23 @@ bool has_no_work(const proto::JobRecord& job, const Submission& submission) {
          (reason == kReasonAllSorted || reason == kReasonNoFiles || reason == kReasonNoRecords);
 }
 
+// A job keeps its choice of a source column, and so its runs. The claim records what it has.
+bool has_same_runs(const proto::JobRecord& job, proto::JobRequest request) {
+  request.set_stores_sources(job.request().stores_sources());
+  return has_same_fields(job.request(), request, FieldEffect::kRuns);
+}
+
 // The options are equal, so the files have changed, or a preparation had none.
 bool has_only_other_columns(const proto::JobRecord& job, const Submission& submission) {
   if (!submission.request.has_text_format()) return false;
   proto::JobRequest request = submission.request;
   request.mutable_text_format()->set_header(job.request().text_format().header());
   request.mutable_text_format()->set_column_count(job.request().text_format().column_count());
-  return has_same_fields(job.request(), request, FieldEffect::kRuns);
+  return has_same_runs(job, std::move(request));
 }
 
 bool has_same_format(const proto::JobRecord& job, const Submission& submission) {
-  return has_same_fields(job.request(), submission.request, FieldEffect::kRuns);
+  return has_same_runs(job, submission.request);
 }
 
 // Another --duplicate-files counts by its effect, which only a finished job shows. A job that
@@ -435,6 +441,7 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
 
 void JobAdmission::update_request(const proto::JobRecord& job, proto::JobRequest request,
                                   int64_t deadline_unix_ms, bool discards_plan) {
+  request.set_stores_sources(job.request().stores_sources());
   proto::LogRecord record;
   proto::RequestChange& change = *record.mutable_request_change();
   change.set_request_tag(proto::compute_request_tag(job, request));

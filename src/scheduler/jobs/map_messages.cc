@@ -21,7 +21,7 @@ std::shared_ptr<const proto::CoordinatorMessage> create_context_message(const pr
   auto message = std::make_shared<proto::CoordinatorMessage>();
   proto::JobContext& context = *message->mutable_job_context();
   context.set_run_set_id(job.run_set_id());
-  *context.mutable_format() = proto::make_record_format(job.request());
+  *context.mutable_format() = proto::make_run_format(job.request());
   context.set_requests_inventory(requests_inventory);
   if (job.has_partitioning()) *context.mutable_partitioning() = job.partitioning();
   return message;

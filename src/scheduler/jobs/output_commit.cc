@@ -68,6 +68,7 @@ void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& deci
     const proto::RangeFile& file = job.accepted_files().at(index);
     add_url(file.url());
     if (file.has_block_checksums_url()) add_url(file.block_checksums_url());
+    if (!file.sources().url().empty()) add_url(file.sources().url());
   }
 }
 

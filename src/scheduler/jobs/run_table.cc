@@ -65,6 +65,9 @@ void RunTable::set_ranks(const partition::RankedRuns& runs) {
   const auto message = std::make_shared<proto::CoordinatorMessage>();
   message->mutable_run_ranks()->set_seal_hash(runs.seal_hash);
   message->mutable_run_ranks()->mutable_run_names()->Add(runs.names.begin(), runs.names.end());
+  message->mutable_run_ranks()->mutable_first_source_indexes()->Add(
+      runs.first_source_indexes.begin(), runs.first_source_indexes.end());
+  message->mutable_run_ranks()->set_source_count(runs.source_count);
   ranks_message_ = message;
   for (uint32_t run_id = 0; run_id < runs.names.size(); ++run_id) {
     run_ids_[runs.names[run_id]] = run_id;
