@@ -346,7 +346,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [210](bug-210-verify-applies-exclude-to-named-files.md) | `verify --input` leaves out named files below a directory that the job's `--exclude` matches | fixed |
 | [211](bug-211-exhausted-disk-is-not-avoided.md) | A scratch disk that gives ENOSPC while it reports free bytes is never avoided | fixed |
 | [212](bug-212-refused-read-makes-copy-late.md) | One refused read of a skipped copy at the commit gives a permanent warning | fixed |
-| [230](bug-230-correction-in-two-versions.md) | A correction across two partitions takes two versions | open |
+| [230](bug-230-correction-in-two-versions.md) | A correction across two partitions takes two versions | fixed |
 | [231](bug-231-night-before-the-first.md) | A first night whose command recorded nothing is not sorted by later nights | fixed |
 | [232](bug-232-renamed-and-replaced.md) | A file that is renamed and replaced between two syncs counts as new | requirement |
 | [260](bug-260-move-is-not-recognized.md) | A corrected file of a moved input is sorted beside its old content | fixed |

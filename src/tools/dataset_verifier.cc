@@ -4,6 +4,7 @@
 
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
+#include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
 #include "input/input_listing.h"
 #include "output/manifest_warnings.h"
@@ -46,6 +47,18 @@ Status add_live_sources(const std::string& root_url, const dataset::SelectedOutp
     }
   }
   return {};
+}
+
+// A file that was overwritten since may still be a source: in an earlier version, or through a
+// copy.
+Status read_latest_checksums(const dataset::Log& log, const std::string& partition_name,
+                             std::map<std::string, uint64_t>& checksums) {
+  checksums.clear();
+  return dataset::visit_rows(log.get_root_url(),
+                             *dataset::find_partition(log.get_snapshot(), partition_name),
+                             [&](const proto::SourceRow& row) {
+                               checksums[row.file().url()] = row.file().digest().checksum();
+                             });
 }
 
 // The newest version counts, since the input also has the files that arrived later.
@@ -101,6 +114,8 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
   VerifyReport report;
   VerifiedInput input;
   std::optional<output::Manifest> last_manifest;
+  const proto::Partition* last_partition = nullptr;
+  std::map<std::string, uint64_t> latest_checksums;  // Of last_partition.
   for (const dataset::SelectedOutput& output : outputs) {
     Result<output::Manifest> manifest = selection.read_manifest(output);
     if (!absl::IsDataLoss(manifest.status())) RS_RETURN_IF_ERROR(manifest.status());
@@ -108,10 +123,17 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
     if (!manifest.ok()) continue;
     RS_RETURN_IF_ERROR(record_problem(
         add_live_sources(selection.get_log().get_root_url(), output, input), report));
+    const bool is_output_only = options.is_output_only || has_named_input;
+    if (!is_output_only && std::exchange(last_partition, output.partition) != output.partition) {
+      RS_RETURN_IF_ERROR(record_problem(
+          read_latest_checksums(selection.get_log(), output.partition->name(), latest_checksums),
+          report));
+    }
     RS_ASSIGN_OR_RETURN(const VerifyReport part,
                         verify_output({.output_url = output.url,
-                                       .is_output_only = options.is_output_only || has_named_input,
+                                       .is_output_only = is_output_only,
                                        .allows_absent_input = true,
+                                       .latest_checksums = &latest_checksums,
                                        .retracted_sources = manifest->retracted_sources},
                                       run_tasks));
     add_report(part, report);
@@ -139,10 +161,11 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
     }
   }
   if (report.absent_file_count > 0) {
-    report.notices.push_back(fmt::format(
-        "file_count={} of the input are absent, so their recorded totals were compared instead; "
-        "name their archive with --input to read them",
-        report.absent_file_count));
+    report.notices.push_back(
+        fmt::format("file_count={} of the input are absent or corrected, so their recorded totals "
+                    "were compared instead; "
+                    "name their archive with --input to read them",
+                    report.absent_file_count));
   }
   if (!has_named_input || !last_manifest) return report;
   RS_RETURN_IF_ERROR(record_problem(add_recorded_contents(selection.get_log(), input), report));

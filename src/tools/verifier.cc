@@ -102,6 +102,12 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
     if (options.allows_absent_input && manifest.text && listed_file.digest().record_count() == 0) {
       return proto::InputFile();
     }
+    if (options.latest_checksums != nullptr && listed_file.has_digest()) {
+      const auto latest = options.latest_checksums->find(listed_file.url());
+      is_absent[index] = latest != options.latest_checksums->end() &&
+                         latest->second != listed_file.digest().checksum();
+      if (is_absent[index]) return proto::InputFile();
+    }
     Result<proto::InputFile> file = pin_listed_input(listed_file, manifest);
     is_absent[index] = !file.ok() && options.allows_absent_input &&
                        absl::IsNotFound(storage::pin_file(listed_file.url()).status());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct VerifyOptions {
   std::vector<std::string> include_patterns;  // For input_urls, beside those of the job.
   // A listed input file that is absent counts with its recorded totals, and gives a notice.
   bool allows_absent_input = false;
+  // So does one that is recorded here, by URL, with another checksum. It outlives the call.
+  const std::map<std::string, uint64_t>* latest_checksums = nullptr;
   // Their records count neither in the output nor in the input. As in output::Manifest.
   std::vector<output::RetractedSource> retracted_sources;
 };
