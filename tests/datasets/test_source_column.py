@@ -99,7 +99,8 @@ def test_text_readers_omit_retracted_records(cluster, compression):
               for row, key in enumerate(random.integers(20_000, size=count))]
              for index, count in enumerate([9000, 9000, 30, 30, 30])]
     for index, records in enumerate(files):
-        cluster.storage.write_file(f"scans/{FIRST}/{index:03}.csv", b"".join([b"id,note\n", *records]))
+        cluster.storage.write_file(f"scans/{FIRST}/{index:03}.csv",
+                                   b"".join([b"id,note\n", *records]))
     cluster.run_command("dataset", "sync", *dataset.get_cluster_options(), "--output", dataset.url,
                         "--input", dataset.get_file_url("{partition}"), "--key", "id",
                         "--ranges", 2, "--compression", compression)
