@@ -11,6 +11,7 @@ Example: bench/main_job.py --build old=bin/old --build new=build/rangesort \\
 
 import argparse
 import contextlib
+import gzip
 import itertools
 import json
 import os
@@ -39,8 +40,8 @@ TIMEOUT_SECONDS = 600
 PARTITION = "2027-01-01"
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__,
+def parse_arguments(description: str | None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("--build", type=lambda text: text.split("=", 1), action="append", required=True,
@@ -50,10 +51,13 @@ def parse_arguments() -> argparse.Namespace:
         help="gzip input with zstd output, or raw input and output")
     add("--distribution", default="depot-files", help="one of `rangesort generate`")
     add("--size", default="20GB", help="of the records")
+    add("--files", type=int, help="divides the input into about this many files of equal size")
     add("--workers", type=int, default=len(os.sched_getaffinity(0)))
     add("--fault", choices=["none", "kill"], action="append",
         help="kill also deletes the worker's scratch, in the reduce phase; repeat to alternate")
     add("--dataset", action="store_true", help="runs `dataset sync` instead of `submit`")
+    add("--corrections", choices=["retract", "rebuild"], action="append",
+        help="with --dataset: retract stores a source column; repeat to alternate")
     add("--rounds", type=int, default=3)
     add("--profile", action="store_true", help="prints where the time of each job went")
     add("--json", type=Path, metavar="FILE", help="receives one line for each job")
@@ -96,16 +100,31 @@ def start_store(directory: Path, stack: contextlib.ExitStack) -> int:
     return store.pid
 
 
+def divide_file(path: Path, part_bytes: int, is_compressed: bool) -> None:
+    with open(path, "rb") as file:
+        for index, part in enumerate(iter(lambda: file.read(part_bytes), b"")):
+            part_path = path.with_name(f"{path.stem}-{index:05}.dat{'.gz' * is_compressed}")
+            part_path.write_bytes(gzip.compress(part, 6) if is_compressed else part)
+    path.unlink()
+
+
 def upload_input(options: argparse.Namespace) -> dict[str, Any]:
     """Returns the summary of `generate`, with the input's `prefix` in the store."""
     name = f"{options.distribution}-{options.size}-{options.case}"
+    name += f"-{options.files}" if options.files else ""
     summary_path, staging_directory = options.directory / f"{name}.json", options.directory / name
     if not summary_path.exists():
         shutil.rmtree(staging_directory, ignore_errors=True)
         summary = run_command([options.build[-1][1], "generate", "--json", "--size", options.size,
                                "--distribution", options.distribution, "--output",
                                staging_directory])
-        if options.case == "gzip":
+        if options.files:
+            totals = json.loads(summary)
+            part_bytes = totals["record_count"] // options.files * totals["record_size"]
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda path: divide_file(path, part_bytes, options.case == "gzip"),
+                              list_files(staging_directory)))
+        elif options.case == "gzip":
             with ThreadPoolExecutor(8) as pool:
                 list(pool.map(lambda path: run_command(["pigz", path]),
                               list_files(staging_directory)))
@@ -183,14 +202,14 @@ class Cluster(contextlib.ExitStack):
 
 
 def measure_job(options: argparse.Namespace, cluster: Cluster, summary: dict[str, Any],
-                fault: str) -> Job:
+                fault: str, job_options: list[str]) -> Job:
     # MinIO caches listings, so a deleted prefix is not used again.
     output_prefix = f"scans/sorted-{time.time_ns()}"
     command = [*(["dataset", "sync"] if options.dataset else ["submit"]), "--input",
                f"s3://{summary['prefix']}/{'{partition}' if options.dataset else PARTITION}",
                "--output", f"s3://{output_prefix}", "--key", summary["key"], "--stable",
                "--record-size", summary["record_size"],
-               "--compression", "zstd" if options.case == "gzip" else "none"]
+               "--compression", "zstd" if options.case == "gzip" else "none", *job_options]
     worker_ids = cluster.list_worker_ids()
     job: Job = {"start_unix_seconds": time.time()}
     start_seconds = time.monotonic()
@@ -209,6 +228,10 @@ def measure_job(options: argparse.Namespace, cluster: Cluster, summary: dict[str
     verification = cluster.call_client("verify", f"s3://{output_prefix}")
     if verification["record_count"] != summary["record_count"]:
         raise RuntimeError(f"verification={verification} differs from the input: {summary}")
+    entries = map(json.loads, run_command(
+        ["mc", "ls", "--recursive", "--json", f"store/{output_prefix}"]).splitlines())
+    job["column_bytes"] = sum(entry["size"] for entry in entries
+                              if entry["key"].endswith(".sources"))
     run_command(["mc", "rm", "--recursive", "--force", f"store/{output_prefix}"])
     job.update(status=status, timeline=cluster.read_timeline(status["job_id"]), hosts=[
         {"worker_ids": worker_ids, "core_count": os.cpu_count(), "speed": 1,
@@ -224,6 +247,7 @@ def compute_figures(job: Job) -> Figures:
         **{f"{phase}_seconds": end - start for phase, (start, end) in job["phases"].items()},
         **{f"{name}_percent": 100 * status[f"{name}_bytes"] / status["input_bytes"]
            for name in ("shuffle", "stored_output", "reexecuted")},
+        "column_percent": 100 * job["column_bytes"] / status["input_bytes"],
         "busy_core_count": (cpu_seconds + store_seconds) / job["wall_seconds"],
         "store_cpu_seconds_per_gb": store_seconds * GB / status["input_bytes"],
         "cpu_seconds_per_gb": cpu_seconds * GB / status["input_bytes"],
@@ -231,18 +255,20 @@ def compute_figures(job: Job) -> Figures:
 
 
 def main() -> None:
-    options = parse_arguments()
+    options = parse_arguments(__doc__)
     options.directory.mkdir(parents=True, exist_ok=True)
     results: dict[str, list[Figures]] = {}
     with contextlib.ExitStack() as stack:
         store_process_id = start_store(options.directory, stack)
         summary = upload_input(options)
-        for _, fault, (build_name, binary) in itertools.product(
-                range(options.rounds), options.fault or ["kill"], options.build):
+        for _, fault, (build_name, binary), method in itertools.product(
+                range(options.rounds), options.fault or ["kill"], options.build,
+                options.corrections or [""]):
             with Cluster(options, binary, store_process_id) as cluster:
                 cluster.start()
-                job = measure_job(options, cluster, summary, fault)
-            name = f"{build_name} {fault}"
+                job = measure_job(options, cluster, summary, fault,
+                                  ["--corrections", method] if method else [])
+            name = f"{build_name} {fault} {method}".rstrip()
             results.setdefault(name, []).append(compute_figures(job))
             if options.profile:
                 print(f"\n{name}: wall_seconds={job['wall_seconds']:.2f}")
