@@ -84,9 +84,9 @@ def wait_until(predicate: Callable[[], object], description: str) -> None:
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
-def start_store(directory: Path, stack: contextlib.ExitStack) -> int:
+def start_store(directory: Path, stack: contextlib.ExitStack, address: str = "") -> int:
     """Exports the store's endpoint and credentials, and returns its process id."""
-    address, user, password = find_free_address(), "benchmark", "benchmark-secret"
+    address, user, password = address or find_free_address(), "benchmark", "benchmark-secret"
     os.environ.update(
         HOME=str(directory), MINIO_ROOT_USER=user, MINIO_ROOT_PASSWORD=password,
         MINIO_BROWSER="off", MINIO_UPDATE="off", MINIO_CALLHOME_ENABLE="off",

@@ -75,6 +75,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [fault-costs](fault-costs.md): what a lost worker or store host costs, and why.
 - [host-faults](host-faults.md): a slow disk and a partition on hosts with several workers.
 - [run-recovery](run-recovery.md): lost streams are recomputed in segments, and without finished ranges.
+- [run-storage](run-storage.md): runs in a store, for preemptible hosts, drains and small disks.
 - [run-replication](run-replication.md): copying runs to a second host; measured and rejected.
 
 ## Storage

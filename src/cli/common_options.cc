@@ -150,6 +150,10 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                 job.compression, proto::parse_output_compression);
   set.add_flag("--trust-upload-checksums", "Do not read the output back from a redundant S3 store",
                job.trusts_upload_checksums);
+  set.add_string({"--run-storage", "URL",
+                  "Durable space for runs, used for a drain, while workers\n"
+                  "keep being lost, or when scratch is short"},
+                 job.run_storage_url);
   CLI::Option* ranges = set.add_integer(
       {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
       job.range_count, 1, UINT32_MAX);

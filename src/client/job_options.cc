@@ -164,6 +164,15 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     return make_error(kInvalid, "--trust-upload-checksums needs an S3 URL, but output={}",
                       request.output_url());
   }
+  if (!options.run_storage_url.empty()) {
+    RS_ASSIGN_OR_RETURN(*request.mutable_run_storage_url(),
+                        resolve_url_option("--run-storage", options.run_storage_url));
+    if (request.run_storage_url() == request.output_url() ||
+        storage::is_below_url(request.run_storage_url(), request.output_url())) {
+      return make_error(kInvalid, "--run-storage={} must be outside --output={}",
+                        request.run_storage_url(), request.output_url());
+    }
+  }
   RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options, paths));
   request.set_stable(options.stable);
   request.set_compression(options.compression);

@@ -45,6 +45,7 @@ struct JobOptions {
   std::optional<uint64_t> expected_record_count;
   bool allow_empty = false;
   bool trusts_upload_checksums = false;
+  std::string run_storage_url;
   bool prepare = false;
   int32_t priority = 0;
 };

@@ -27,8 +27,10 @@
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "proto/record_sizes.h"
+#include "proto/run_storage.h"
 #include "scheduler/jobs/input_reconciliation.h"
 #include "storage/object_storage.h"
+#include "storage/run_directory.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
@@ -415,6 +417,9 @@ OutputResult clean_up_job(storage::OutputStorage& storage,
   OutputResult result =
       delete_unlisted_files(storage, job, *manifest, operation.keeps_unfinished_marker);
   result.status.Update(status);
+  for (const std::string& url : proto::list_run_directory_urls(job)) {
+    result.status.Update(storage::delete_run_directory(url));
+  }
   return result;
 }
 

@@ -74,6 +74,11 @@ uint64_t hash_request(const JobRequest& request, uint64_t input_urls_hash) {
 }
 
 void apply_request_change(const RequestChange& change, JobRecord& job) {
+  if (const std::string& url = job.request().run_storage_url();
+      !url.empty() && url != change.request().run_storage_url() &&
+      std::ranges::count(job.former_run_storage_urls(), url) == 0) {
+    job.add_former_run_storage_urls(url);
+  }
   *job.mutable_request() = change.request();
   job.set_request_tag(change.request_tag());
   job.set_deadline_unix_ms(change.deadline_unix_ms());
@@ -139,6 +144,11 @@ void apply_mapped_split(const MappedSplit& split, JobRecord& job) {
   stored.set_rejected_count(split.rejected_count());
   *stored.mutable_runs() = split.runs();
   stored.set_packed_contents(unpacked.SerializeAsString());
+}
+
+void apply_run_object_change(const RunObjectChange& change, JobRecord& job) {
+  job.mutable_run_objects()->erase(change.run_name());
+  if (change.has_object()) (*job.mutable_run_objects())[change.run_name()] = change.object();
 }
 
 void apply_seal(const Seal& seal, JobRecord& job) {
@@ -207,6 +217,8 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
       return job.set_phase(MAP);
     case LogRecord::kMappedSplit:
       return apply_mapped_split(record.mapped_split(), job);
+    case LogRecord::kRunObjectChange:
+      return apply_run_object_change(record.run_object_change(), job);
     case LogRecord::kInputSize:
       return set_input_size(record.input_size(), job);
     case LogRecord::kPhase:
@@ -302,6 +314,7 @@ void release_job(JobRecord& job) {
   job.clear_late_file_details();
   job.clear_splits();
   job.clear_mapped_splits();
+  job.clear_run_objects();
   job.clear_partitioning();
   clear_ranges(job);
   job.set_stored_output_bytes(stored_output_bytes);

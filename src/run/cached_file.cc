@@ -23,6 +23,15 @@ CachedFile::CachedFile(std::string path, int descriptor, uint64_t size_bytes, Re
       cache_(is_on_tmpfs(descriptor) ? nullptr : cache),
       file_id_(cache_ == nullptr ? 0 : cache_->add_file()) {}
 
+CachedFile::CachedFile(RemoteFile file, ReadCache& cache)
+    : path_(std::move(file.url)),
+      descriptor_(-1),
+      read_remote_range_(std::move(file.read_range)),
+      size_bytes_(file.size_bytes),
+      cache_(&cache),
+      file_id_(cache.add_file()),
+      uses_read_cache_(true) {}
+
 CachedFile::~CachedFile() {
   if (cache_ != nullptr) cache_->remove_file();
 }
@@ -40,6 +49,7 @@ bool CachedFile::is_cached(FileRange range) {
 
 Status CachedFile::read_range(uint64_t offset, std::span<std::byte> output) const {
   if (uses_read_cache_ && cache_->try_read_range(file_id_, offset, output)) return {};
+  if (read_remote_range_) return read_remote_range_(offset, output);
   return read_fully(descriptor_, output, offset, path_);
 }
 
@@ -50,10 +60,12 @@ FileRange CachedFile::align_range(FileRange range, uint64_t alignment_bytes) con
 
 // A second descriptor for each run would halve the number of runs that stay open.
 FileRange CachedFile::read_disk(FileRange range) {
+  range = align_range(range, ReadCache::kPageBytes);
+  if (read_remote_range_) return cache_->load_range(file_id_, read_remote_range_, range);
   const Result<FileDescriptor> file = open_file(path_, O_RDONLY);
   if (!file.ok()) return {};
   ::fcntl(file->get(), F_SETFL, O_DIRECT);  // A file system without it refuses the flag.
-  return cache_->load_range(file_id_, file->get(), align_range(range, ReadCache::kPageBytes));
+  return cache_->load_range(file_id_, file->get(), range);
 }
 
 void CachedFile::load_range(FileRange range) {

@@ -12,12 +12,21 @@
 
 namespace rangesort::run {
 
+// A run file that is not on a local disk.
+struct RemoteFile {
+  std::string url;
+  uint64_t size_bytes = 0;
+  RangeReader read_range;
+};
+
 // Reads a run from the page cache until that lacks a page, and from then on through a ReadCache,
-// with O_DIRECT. Loads are hints: their errors are left to the read that follows. Thread-safe.
+// with O_DIRECT. A remote file always uses that cache. Loads are hints: their errors are left to
+// the read that follows. Thread-safe.
 class CachedFile {
  public:
   // `descriptor` is that of `path`. It must outlive the object, and so must any `cache`.
   CachedFile(std::string path, int descriptor, uint64_t size_bytes, ReadCache* cache);
+  CachedFile(RemoteFile file, ReadCache& cache);
   CachedFile(const CachedFile&) = delete;
   CachedFile& operator=(const CachedFile&) = delete;
   ~CachedFile();
@@ -61,6 +70,7 @@ class CachedFile {
 
   const std::string path_;
   const int descriptor_;
+  const RangeReader read_remote_range_;  // Empty for a local file.
   const uint64_t size_bytes_;
   ReadCache* const cache_;
   const uint64_t file_id_;

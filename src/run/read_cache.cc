@@ -192,6 +192,29 @@ FileRange ReadCache::load_range(uint64_t file_id, int descriptor, FileRange rang
   return {begin_offset, end_offset};
 }
 
+FileRange ReadCache::load_range(uint64_t file_id, const RangeReader& read_range, FileRange range) {
+  const Load load = start_load(file_id, range);
+  if (load.pages.empty()) return {};
+  const uint64_t begin_offset = load.pages.front().key.second;
+  const uint64_t end_offset = std::min(load.pages.back().key.second + kPageBytes, range.end_offset);
+  const Result<AlignedBuffer> buffer =
+      AlignedBuffer::allocate(std::min(end_offset - begin_offset, kMaxReadBytes));
+  uint64_t offset = begin_offset;
+  while (buffer.ok() && offset < end_offset) {
+    std::span<std::byte> bytes =
+        buffer->get_span().first(std::min(end_offset - offset, kMaxReadBytes));
+    if (!read_range(offset, bytes).ok()) break;
+    while (!bytes.empty()) {
+      const std::span<std::byte> page = take_prefix(bytes, std::min(bytes.size(), kPageBytes));
+      std::memcpy(load.targets[(offset - begin_offset) / kPageBytes].iov_base, page.data(),
+                  page.size());
+      offset += page.size();
+    }
+  }
+  finish_load(load, offset >= range.end_offset ? UINT64_MAX : offset);
+  return {begin_offset, offset};
+}
+
 void ReadCache::release_range(uint64_t file_id, FileRange range) {
   const MutexLock lock(&mutex_);
   for (uint64_t offset = align_down(range.begin_offset); offset < range.end_offset;

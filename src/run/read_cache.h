@@ -16,6 +16,7 @@
 #include "base/aligned_buffer.h"
 #include "base/mutex.h"
 #include "base/sizes.h"
+#include "base/status.h"
 
 namespace rangesort::run {
 
@@ -25,6 +26,9 @@ struct FileRange {
 
   uint64_t get_size_bytes() const { return end_offset - begin_offset; }
 };
+
+// Fills `output` from `offset` of a file. Thread-safe.
+using RangeReader = std::function<Status(uint64_t offset, std::span<std::byte> output)>;
 
 // Holds aligned pages of files. Evicts the oldest served page, or else the oldest page. It
 // takes memory from the first load until the last file is removed. Thread-safe.
@@ -76,6 +80,8 @@ class ReadCache {
   // that part. `descriptor` may have O_DIRECT. After an error, pages stay absent.
   // Requires: `range` has whole pages, except at the end of the file.
   FileRange load_range(uint64_t file_id, int descriptor, FileRange range);
+  // Likewise, with one call for each kMaxReadBytes, through a temporary buffer.
+  FileRange load_range(uint64_t file_id, const RangeReader& read_range, FileRange range);
 
   // Counts `range` as served.
   void release_range(uint64_t file_id, FileRange range);

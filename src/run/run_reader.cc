@@ -119,6 +119,29 @@ RunReader::RunReader(std::string path, FileDescriptor file, uint64_t file_bytes,
       cached_file_(path_, file_.get(), file_bytes, read_cache),
       summary_{.name = identity.name, .stored_bytes = file_bytes} {}
 
+RunReader::RunReader(const RemoteFile& file, std::shared_ptr<const RunPlan> plan,
+                     RunIdentity identity, RunIndexCache& cache, ReadCache& read_cache)
+    : path_(file.url),
+      plan_(std::move(plan)),
+      cache_(cache),
+      cache_id_(next_cache_id++),
+      run_id_(identity.run_id),
+      cached_file_(file, read_cache),
+      summary_{.name = identity.name, .stored_bytes = file.size_bytes} {}
+
+Result<std::unique_ptr<RunReader>> RunReader::open(const RemoteFile& file,
+                                                   std::shared_ptr<const RunPlan> plan,
+                                                   RunIdentity identity, RunIndexCache& cache,
+                                                   ReadCache& read_cache) {
+  std::unique_ptr<RunReader> reader(
+      new RunReader(file, std::move(plan), identity, cache, read_cache));
+  // One request then returns the footer and most annotations, and the indexes of a small run.
+  reader->cached_file_.load_range(
+      {file.size_bytes - std::min(file.size_bytes, 2 * ReadCache::kPageBytes), file.size_bytes});
+  RS_RETURN_IF_ERROR(reader->read_footer());
+  return reader;
+}
+
 Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    std::shared_ptr<const RunPlan> plan,
                                                    RunIdentity identity, RunIndexCache& cache,

@@ -73,6 +73,11 @@ class RunReader {
                                                  std::shared_ptr<const RunPlan> plan,
                                                  RunIdentity identity, RunIndexCache& cache,
                                                  ReadCache* read_cache = nullptr);
+  // Likewise. The reader has no file descriptor.
+  static Result<std::unique_ptr<RunReader>> open(const RemoteFile& file,
+                                                 std::shared_ptr<const RunPlan> plan,
+                                                 RunIdentity identity, RunIndexCache& cache,
+                                                 ReadCache& read_cache);
 
   const RunSummary& get_summary() const { return summary_; }
   // Frees the part of the summary that grows with the number of input files. Not thread-safe.
@@ -143,6 +148,8 @@ class RunReader {
   RunReader(std::string path, FileDescriptor file, uint64_t file_bytes,
             std::shared_ptr<const RunPlan> plan, RunIdentity identity, RunIndexCache& cache,
             ReadCache* read_cache);
+  RunReader(const RemoteFile& file, std::shared_ptr<const RunPlan> plan, RunIdentity identity,
+            RunIndexCache& cache, ReadCache& read_cache);
 
   Status read_footer();
   Status read_annotation(uint64_t size_bytes);

@@ -74,7 +74,11 @@ class RunWriter {
             options_.on_growth ? 0 : get_max_run_file_bytes(plan_, options_.unit_count),
         .fault_point = "scratch.write",
         .mode = 0600};
-    RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
+    if (options_.create_stream) {
+      stream_ = options_.create_stream(staging);
+    } else {
+      RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
+    }
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
     while (cut_index_ < plan_.partition_cuts.size()) index_[cut_index_++] = end_;
     const std::string key_index =
@@ -84,8 +88,8 @@ class RunWriter {
                                      sizeof(RunFooter) +
                                      get_index_bytes(plan_.partition_cuts.size() + block_count_)));
     RS_RETURN_IF_ERROR(write_trailer(key_index));
-    const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
-    RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
+    const uint64_t stored_bytes = get_stream().get_size_bytes();
+    RS_RETURN_IF_ERROR(file_ ? file_->close_file(/*make_durable=*/false) : stream_->flush_chunks());
     // A file without an annotation is a chunk of a map. No query reads that, or a partial copy.
     const bool keeps_key_index = !options_.annotation.empty() && !is_partial() &&
                                  is_trailer_costly(stored_bytes - end_.file_offset, stored_bytes);
@@ -102,6 +106,7 @@ class RunWriter {
   }
 
  private:
+  BackgroundWriter& get_stream() { return file_ ? file_->get_stream() : *stream_; }
   bool is_partial() const { return options_.omitted.record_count > 0; }
 
   Status report_growth(uint64_t file_bytes) const {
@@ -240,7 +245,7 @@ class RunWriter {
 
   Status write_block(std::span<const std::byte> units, uint16_t part_index = 0) {
     if (units.empty()) return absl::OkStatus();
-    RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
+    RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, get_stream().acquire_buffer());
     const BlockHeader header = encoder_.encode_records(units, {options_.name, end_.ordinal}, output,
                                                        part_index, block_source_offsets_);
     end_.ordinal += header.record_count;
@@ -249,7 +254,7 @@ class RunWriter {
     RS_CHECK(entry_index < index_.size());
     index_[entry_index] = end_;
     RS_RETURN_IF_ERROR(report_growth(end_.file_offset));
-    return file_->get_stream().append_buffer(header.block_bytes);
+    return get_stream().append_buffer(header.block_bytes);
   }
 
   Status write_trailer(const std::string& key_index) {
@@ -270,15 +275,15 @@ class RunWriter {
       std::copy_n(&index_[first], std::min(kEntriesPerIndexPage, entry_count - first),
                   page.entries.begin());
       page.checksum = compute_page_checksum(page, first / kEntriesPerIndexPage, footer);
-      RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&page, 1))));
+      RS_RETURN_IF_ERROR(get_stream().append_copy(std::as_bytes(std::span(&page, 1))));
     }
-    RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(key_index))));
+    RS_RETURN_IF_ERROR(get_stream().append_copy(std::as_bytes(std::span(key_index))));
     if (const auto annotation = std::as_bytes(std::span(annotation_)); !annotation.empty()) {
       const uint64_t checksum = compute_annotation_checksum(annotation, footer);
-      RS_RETURN_IF_ERROR(file_->get_stream().append_copy(annotation));
-      RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&checksum, 1))));
+      RS_RETURN_IF_ERROR(get_stream().append_copy(annotation));
+      RS_RETURN_IF_ERROR(get_stream().append_copy(std::as_bytes(std::span(&checksum, 1))));
     }
-    return file_->get_stream().append_copy(std::as_bytes(std::span(&footer, 1)));
+    return get_stream().append_copy(std::as_bytes(std::span(&footer, 1)));
   }
 
   const RunPlan& plan_;
@@ -293,6 +298,7 @@ class RunWriter {
   std::unique_ptr<FileWriter> file_;
   std::vector<uint32_t> source_offsets_;  // Of the records that are read and not written, if any.
   std::vector<std::byte> block_source_offsets_;
+  std::unique_ptr<BackgroundWriter> stream_;  // Instead of file_.
   BlockBoundary end_;
   size_t cut_index_ = 0;  // The first cut whose position is unknown.
   uint64_t block_count_ = 0;

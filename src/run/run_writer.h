@@ -3,9 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
+#include "base/background_writer.h"
 #include "base/status.h"
 #include "run/block_encoder.h"
 #include "run/run_plan.h"
@@ -28,6 +30,9 @@ struct RunWriteOptions {
   // If set, gets the size of the file before each write, and its error is returned. If not, space
   // for the largest possible file may be allocated at the start.
   std::function<Status(uint64_t file_bytes)> on_growth;
+  // If set, the run goes to the stream that it returns, instead of to `path`. It gets the stream's
+  // buffer. The stream offers spans of kMaxBlockBytes.
+  std::function<std::unique_ptr<BackgroundWriter>(std::span<std::byte> buffer)> create_stream;
 };
 
 // Returns an upper bound of the size of a run's file, without its annotation.

@@ -161,6 +161,7 @@ std::optional<OutputResult> Context::poll_output_operation(
                                kind == OutputOperation::Kind::kPublish;
   if (needs_whole_job) {
     operation.job = job;
+    operation.job.clear_run_objects();
     if (job.record_counts().rejected_count() == 0) operation.job.clear_mapped_splits();
   } else {
     operation.job.set_job_id(job.job_id());
@@ -172,6 +173,7 @@ std::optional<OutputResult> Context::poll_output_operation(
     operation.job.set_retains_metadata(job.retains_metadata());
     if (job.has_commit_decided()) operation.job.set_commit_decided(job.commit_decided());
     *operation.job.mutable_request() = job.request();
+    *operation.job.mutable_former_run_storage_urls() = job.former_run_storage_urls();
     *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();
   }
   if (kind == OutputOperation::Kind::kPrepare && job.has_commit_decided()) {

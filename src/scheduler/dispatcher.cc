@@ -67,10 +67,14 @@ void Dispatcher::handle_worker_message(SessionId session_id, const proto::Worker
     return remove_worker(
         *worker, worker->is_drained() ? "it has deleted its runs" : message.drain_result().error());
   }
+  registry_.repeat_run_storage_cleanup(record_run_objects(context_, message));
   if (message.has_result()) handle_result(*worker, message.result());
   if (execution_) execution_->handle_worker_message(*worker, message);
   if (relocation_ && message.has_inventory()) {
     relocation_->handle_inventory(*worker, message.inventory());
+  }
+  if (relocation_ && message.has_run_storage_report()) {
+    relocation_->handle_report(*worker, message.run_storage_report());
   }
 }
 
@@ -100,6 +104,9 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
   report_worker_event("worker_joined",
                       fmt::format("{} address={}", worker.format_identity(), hello.address()),
                       is_routine);
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    if (worker.run_set_ids.contains(job.run_set_id())) registry_.repeat_run_storage_cleanup(&job);
+  }
   registry_.send_released_run_sets(worker);
   if (execution_) execution_->handle_worker_joined(worker, !hello.unacknowledged_results().empty());
   if (relocation_) relocation_->handle_worker_joined(worker);
@@ -178,6 +185,9 @@ void Dispatcher::end_attempt(Worker& worker, const std::string& attempt_id,
   if (!attempt) return;
   ++cluster_.capacity_version;
   const std::string& owner_id = attempt->identity.job_id();
+  if (attempt->identity.kind() == proto::MAP_TASK) {
+    registry_.repeat_run_storage_cleanup(proto::find_job(context_.get_state(), owner_id));
+  }
   if (const auto pending = batches_.find(owner_id); pending != batches_.end()) {
     pending->second.batch->handle_attempt_end(*attempt, result);
   } else if (execution_ && execution_->get_job().job_id() == owner_id) {

@@ -127,6 +127,7 @@ proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Par
   request.clear_expected_record_count();
   request.clear_allow_empty();
   request.clear_trusts_upload_checksums();
+  request.clear_run_storage_url();
   request.clear_prepare();
   request.clear_priority();
   return request;
@@ -157,6 +158,7 @@ proto::JobRequest make_listing_request(const PartitionTarget& target,
   request.set_deadline_unix_ms(given.deadline_unix_ms());
   request.set_priority(given.priority());
   request.set_trusts_upload_checksums(given.trusts_upload_checksums());
+  request.set_run_storage_url(given.run_storage_url());
   request.set_prepare(target.is_preparation);
   request.set_allow_empty(has_outputs || given.allow_empty());
   request.mutable_dataset()->set_partition(target.name);

@@ -27,6 +27,8 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
       return absl::IsResourceExhausted(error) ? Failure::SCRATCH_FULL : Failure::SCRATCH_FAILED;
     case ErrorSource::kStoredRun:
       return is_transient ? Failure::SCRATCH_FAILED : Failure::RUN_MISSING;
+    case ErrorSource::kRunStorage:
+      return is_transient ? Failure::STORAGE_UNAVAILABLE : Failure::SCRATCH_FULL;
     case ErrorSource::kComputation:
       break;
   }
@@ -58,6 +60,7 @@ Status attach_failure_cause(Status status, ErrorSource source) {
   Failure failure;
   failure.set_cause(select_cause(status, source));
   failure.set_is_timeout(failure.cause() == Failure::SCRATCH_FAILED && is_timeout_error(status));
+  failure.set_is_of_run_storage(source == ErrorSource::kRunStorage && !absl::IsCancelled(status));
   return attach_failure(std::move(status), failure);
 }
 

@@ -12,8 +12,9 @@ enum class ErrorSource {
   kComputation,
   kInput,
   kOutput,
-  kScratch,    // Files that the task writes, and reads back.
-  kStoredRun,  // A run in the RunStore.
+  kScratch,     // Files that the task writes, and reads back.
+  kStoredRun,   // A run in the RunStore.
+  kRunStorage,  // A run that the task writes there instead of to scratch.
 };
 
 // Returns whether `error` is one that a network or FUSE file system gives during an outage, or is

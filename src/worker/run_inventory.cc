@@ -31,6 +31,9 @@ Inventory read_inventory(RunStore& runs, uint64_t run_set_id,
   if (std::cmp_greater_equal(unreadable_count, message.runs_size())) {
     message.set_transient_error(get_message(error));
   }
+  for (proto::StoredRun& run : runs.list_attached_runs(run_set_id)) {
+    *message.add_runs() = std::move(run);
+  }
   return {std::move(message), error};
 }
 
@@ -45,10 +48,10 @@ proto::RunInventory read_split_results(RunStore& runs, const proto::SplitRequest
       message.add_undescribed_run_names(name);
       continue;
     }
-    const Result<run::RunSummary> summary = runs.read_summary(request.run_set_id(), name, plan);
-    if (!summary.ok()) continue;
-    page_bytes += summary->annotation.size();
-    *message.add_splits() = describe_stored_run(*summary).split();
+    const auto reader = runs.open_copy(request.run_set_id(), name, plan);
+    if (!reader.ok()) continue;
+    page_bytes += (*reader)->get_summary().annotation.size();
+    *message.add_splits() = describe_stored_run((*reader)->get_summary()).split();
   }
   return message;
 }

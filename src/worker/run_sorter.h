@@ -27,7 +27,8 @@ class RunSorter final : public RunBuilder {
     // Gets the number of records after each part of each pass. Its error ends the pass.
     std::function<Status(uint64_t record_count)> on_written;
     std::function<void(Activity)> set_activity;
-    std::string min_key;  // As in MapTask.
+    std::string min_key;            // As in MapTask.
+    std::string run_directory_url;  // Likewise.
   };
 
   // Returns how many times a sorter with `memory_bytes` writes each of `record_count` records.

@@ -12,6 +12,7 @@
 #include "base/logging.h"
 #include "base/page_cache.h"
 #include "worker/failure_cause.h"
+#include "worker/run_object.h"
 
 namespace rangesort::worker {
 namespace {
@@ -28,6 +29,7 @@ bool is_transient_error(const Status& error) {
 }
 
 Status check_file_unchanged(const run::RunReader& reader) {
+  if (reader.get_file_descriptor() < 0) return {};
   struct stat attributes {};
   if (::fstat(reader.get_file_descriptor(), &attributes) != 0) {
     return make_errno_error(errno, "fstat", reader.get_path());
@@ -58,13 +60,15 @@ void RunStore::adopt_runs() {
     StoredSet& set = sets_[run.run_set_id];
     set.last_use_time = std::max(set.last_use_time, std::min(run.modification_time, get_time()));
     extract_run(run.run_set_id, run.run_name, replaced);
-    set.files.emplace(run.run_name, std::move(run.file));
+    set.copies.emplace(run.run_name, Copy{std::move(run.file)});
   }
 }
 
 RunStore::~RunStore() {
   for (auto& [run_set_id, set] : sets_) {
-    for (auto& [run_name, file] : set.files) file.retain_file();
+    for (auto& [run_name, copy] : set.copies) {
+      if (copy.file) copy.file->retain_file();
+    }
   }
 }
 
@@ -81,24 +85,24 @@ Result<uint64_t> RunStore::get_run_name(uint64_t seal_hash, uint32_t run_id) con
                     active_.ranks->names.size());
 }
 
-const ScratchFile* RunStore::find_file(uint64_t run_set_id, uint64_t run_name) const {
+const RunStore::Copy* RunStore::find_copy(uint64_t run_set_id, uint64_t run_name) const {
   const auto set = sets_.find(run_set_id);
   if (set == sets_.end()) return nullptr;
-  const auto file = set->second.files.find(run_name);
-  return file == set->second.files.end() ? nullptr : &file->second;
+  const auto copy = set->second.copies.find(run_name);
+  return copy == set->second.copies.end() ? nullptr : &copy->second;
 }
 
 void RunStore::extract_run(uint64_t run_set_id, uint64_t run_name, RemovedRuns& removed) {
-  if (find_file(run_set_id, run_name) == nullptr) return;
-  removed.push_back({std::move(sets_.at(run_set_id).files.extract(run_name).mapped())});
+  if (find_copy(run_set_id, run_name) == nullptr) return;
+  removed.push_back({std::move(sets_.at(run_set_id).copies.extract(run_name).mapped())});
   if (is_active(run_set_id) && open_readers_.contains(run_name)) {
     removed.back().reader = std::move(open_readers_.extract(run_name).mapped());
   }
 }
 
 void RunStore::extract_all_runs(uint64_t run_set_id, RemovedRuns& removed) {
-  const auto& files = sets_[run_set_id].files;
-  while (!files.empty()) extract_run(run_set_id, files.begin()->first, removed);
+  const auto& copies = sets_[run_set_id].copies;
+  while (!copies.empty()) extract_run(run_set_id, copies.begin()->first, removed);
 }
 
 void RunStore::activate_set(ActiveSet set) {
@@ -116,7 +120,7 @@ std::vector<uint64_t> RunStore::get_run_set_ids() const {
   const MutexLock lock(&mutex_);
   std::vector<uint64_t> run_set_ids;
   for (const auto& [run_set_id, set] : sets_) {
-    if (!set.files.empty() || is_active(run_set_id)) run_set_ids.push_back(run_set_id);
+    if (!set.copies.empty() || is_active(run_set_id)) run_set_ids.push_back(run_set_id);
   }
   return run_set_ids;
 }
@@ -128,7 +132,9 @@ RunStore::UnreadableRuns RunStore::visit_runs(
   adopt_runs();
   std::map<uint64_t, std::string> paths;
   if (const MutexLock lock(&mutex_); sets_.contains(run_set_id)) {
-    for (const auto& [name, file] : sets_.at(run_set_id).files) paths[name] = file.get_path();
+    for (const auto& [name, copy] : sets_.at(run_set_id).copies) {
+      if (copy.file) paths[name] = copy.get_path();
+    }
   }
   UnreadableRuns unreadable;
   bool is_first = true;
@@ -147,20 +153,45 @@ RunStore::UnreadableRuns RunStore::visit_runs(
   return unreadable;
 }
 
-Result<run::RunSummary> RunStore::read_summary(uint64_t run_set_id, uint64_t run_name,
-                                               const std::shared_ptr<const run::RunPlan>& plan) {
+std::vector<proto::StoredRun> RunStore::list_attached_runs(uint64_t run_set_id) const {
+  std::vector<proto::StoredRun> runs;
+  if (const MutexLock lock(&mutex_); sets_.contains(run_set_id)) {
+    for (const auto& [name, copy] : sets_.at(run_set_id).copies) {
+      if (copy.attached) runs.push_back(*copy.attached);
+    }
+  }
+  return runs;
+}
+
+Result<std::unique_ptr<run::RunReader>> RunStore::open_reader(
+    const std::string& path, const proto::StoredRun* attached,
+    const std::shared_ptr<const run::RunPlan>& plan, run::RunIdentity identity,
+    run::ReadCache* read_cache) {
+  if (attached == nullptr)
+    return run::RunReader::open(path, plan, identity, index_cache_, read_cache);
+  return run::RunReader::open(open_run_object(attached->object()), plan, identity, index_cache_,
+                              read_cache_);
+}
+
+Status RunStore::check_object(const proto::StoredRun& run,
+                              const std::shared_ptr<const run::RunPlan>& plan) {
+  return open_reader(run.object().url(), &run, plan, {run.name()}).status();
+}
+
+Result<std::unique_ptr<run::RunReader>> RunStore::open_copy(
+    uint64_t run_set_id, uint64_t run_name, const std::shared_ptr<const run::RunPlan>& plan) {
   std::string path;
+  std::shared_ptr<const proto::StoredRun> attached;
   {
     const MutexLock lock(&mutex_);
-    const ScratchFile* const file = find_file(run_set_id, run_name);
-    if (file == nullptr) {
+    const Copy* const copy = find_copy(run_set_id, run_name);
+    if (copy == nullptr) {
       return make_error(StatusCode::kNotFound, "run_name={:016x} is not stored", run_name);
     }
-    path = file->get_path();
+    path = copy->get_path();
+    attached = copy->attached;
   }
-  RS_ASSIGN_OR_RETURN(const auto reader,
-                      run::RunReader::open(path, plan, {run_name}, index_cache_));
-  return reader->get_summary();
+  return open_reader(path, attached.get(), plan, {run_name});
 }
 
 Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file) {
@@ -170,6 +201,14 @@ Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, Sc
     index_cache_.insert_value(make_packed_index_key(run_set_id, summary.name),
                               std::as_bytes(std::span(summary.key_index)));
   }
+  return add_copy(run_set_id, summary.name, {std::move(file)});
+}
+
+Status RunStore::attach_run(uint64_t run_set_id, const proto::StoredRun& run) {
+  return add_copy(run_set_id, run.name(), {.attached = std::make_shared<proto::StoredRun>(run)});
+}
+
+Status RunStore::add_copy(uint64_t run_set_id, uint64_t run_name, Copy copy) {
   RemovedRuns replaced;
   const MutexLock lock(&mutex_);
   if (!is_active(run_set_id)) {
@@ -177,8 +216,8 @@ Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, Sc
   }
   StoredSet& set = sets_.at(run_set_id);
   set.last_use_time = get_time();
-  extract_run(run_set_id, summary.name, replaced);
-  set.files.emplace(summary.name, std::move(file));
+  extract_run(run_set_id, run_name, replaced);
+  set.copies.emplace(run_name, std::move(copy));
   return absl::OkStatus();
 }
 
@@ -186,7 +225,7 @@ std::optional<run::KeyIndexReader> RunStore::find_key_index(uint64_t seal_hash,
                                                             uint32_t run_id) const {
   const MutexLock lock(&mutex_);
   const Result<uint64_t> name = get_run_name(seal_hash, run_id);
-  if (!name.ok() || find_file(active_.run_set_id, *name) == nullptr) return std::nullopt;
+  if (!name.ok() || find_copy(active_.run_set_id, *name) == nullptr) return std::nullopt;
   const auto bytes = index_cache_.copy_value(make_packed_index_key(active_.run_set_id, *name));
   if (bytes.empty()) return std::nullopt;
   return run::unpack_key_index(bytes, active_.plan->format.get_key_size());
@@ -221,7 +260,7 @@ void RunStore::delete_unused_runs(ScratchSpace::TimePoint cutoff) {
     if (set.last_use_time < cutoff) extract_all_runs(run_set_id, expired);
   }
   std::erase_if(sets_, [&](const auto& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return entry.second.files.empty() && !is_active(entry.first);
+    return entry.second.copies.empty() && !is_active(entry.first);
   });
 }
 
@@ -231,12 +270,13 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
   ActiveSet set;
   uint64_t name = 0;
   std::string path;
+  std::shared_ptr<const proto::StoredRun> attached;
   {
     const MutexLock lock(&mutex_);
     RS_ASSIGN_OR_RETURN(name, get_run_name(seal_hash, run_id));
     set.run_set_id = active_.run_set_id;
-    const ScratchFile* file = find_file(set.run_set_id, name);
-    if (file == nullptr) {
+    const Copy* copy = find_copy(set.run_set_id, name);
+    if (copy == nullptr) {
       return make_error(StatusCode::kNotFound, "run_id={} with run_name={:016x} is not in scratch",
                         run_id, name);
     }
@@ -245,10 +285,11 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
       reader = entry->second;
     } else {
       set = active_;
-      path = file->get_path();
+      path = copy->get_path();
+      attached = copy->attached;
     }
   }
-  if (reader == nullptr) return open_run(set, {name, run_id}, path);
+  if (reader == nullptr) return open_run(set, {name, run_id}, path, attached.get());
   const Status status = check_file_unchanged(*reader);
   if (status.ok()) return reader;
   discard_copy(set.run_set_id, name, reader->get_path(), status);
@@ -257,22 +298,24 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
 
 Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet& set,
                                                                  run::RunIdentity identity,
-                                                                 const std::string& path) {
+                                                                 const std::string& path,
+                                                                 const proto::StoredRun* attached) {
   // What a reader has loaded is of no use to the next reader of the same run.
   run::ReadCache* read_cache = nullptr;
   if (const MutexLock lock(&mutex_); open_readers_.size() < options_.max_open_run_count) {
     read_cache = &read_cache_;
   }
-  auto opened = run::RunReader::open(path, set.plan, identity, index_cache_, read_cache);
+  auto opened = open_reader(path, attached, set.plan, identity, read_cache);
   if (opened.ok()) (*opened)->discard_annotation();
   Result<std::shared_ptr<const run::RunReader>> reader = std::move(opened);
   bool is_kept_open = false;
   if (reader.ok()) {
-    disable_read_ahead((*reader)->get_file_descriptor());
+    if (attached == nullptr) disable_read_ahead((*reader)->get_file_descriptor());
     const MutexLock lock(&mutex_);
-    const ScratchFile* file = find_file(set.run_set_id, identity.name);
-    is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && file != nullptr &&
-                   file->get_path() == path && open_readers_.size() < options_.max_open_run_count &&
+    const Copy* copy = find_copy(set.run_set_id, identity.name);
+    is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && copy != nullptr &&
+                   copy->get_path() == path &&
+                   (attached != nullptr || open_readers_.size() < options_.max_open_run_count) &&
                    open_readers_.emplace(identity.name, *reader).second;
   } else {
     if (is_transient_error(reader.status())) {
@@ -305,10 +348,14 @@ void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::s
   const bool is_transient = is_transient_error(reason);
   {
     const MutexLock lock(&mutex_);
-    const ScratchFile* file = find_file(run_set_id, run_name);
-    if (file != nullptr && file->get_path() != path) return;
+    const Copy* copy = find_copy(run_set_id, run_name);
+    if (copy != nullptr && copy->get_path() != path) return;
+    if (copy != nullptr && copy->attached) {
+      options_.on_object_lost(run_set_id, *copy->attached, reason);
+      return extract_run(run_set_id, run_name, lost);
+    }
     if (is_transient) {
-      if (file == nullptr || !is_active(run_set_id)) return;
+      if (copy == nullptr || !is_active(run_set_id)) return;
       closed_reader = open_readers_.extract(run_name);  // A stale descriptor stays so.
       const auto now = std::chrono::steady_clock::now();
       if (now < next_report_times_[run_name]) return;

@@ -5,12 +5,14 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/mutex.h"
 #include "base/status.h"
 #include "fetch/run_source.h"
+#include "proto/worker.pb.h"
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
 #include "run/run_reader.h"
@@ -24,9 +26,9 @@ struct RankedRuns {
   std::vector<uint64_t> names;  // By run id.
 };
 
-// The runs in a worker's scratch, by set and name. Runs are added only to the active set, and read
-// only under its active ranks. Destruction leaves the files for the next process. Thread-safe; no
-// lock is held during I/O.
+// The runs in a worker's scratch, and those that it has attached, by set and name. Runs are added
+// only to the active set, and read only under its active ranks. Destruction leaves the files for
+// the next process. Thread-safe; no lock is held during I/O.
 class RunStore final : public fetch::RunSource {
  public:
   struct Options {
@@ -37,6 +39,9 @@ class RunStore final : public fetch::RunSource {
     // `reason` is kUnavailable, the run is kept, and is reported again each second that it fails.
     std::function<void(uint64_t run_set_id, uint64_t run_name, const Status& reason)> on_run_lost;
     run::ReadCache::Limits read_cache_limits = {[] { return kHugePageBytes; }};
+    // As on_run_lost, for an attached run, which is dropped after any error.
+    std::function<void(uint64_t run_set_id, const proto::StoredRun& run, const Status& reason)>
+        on_object_lost;
   };
 
   struct ActiveSet {
@@ -45,9 +50,19 @@ class RunStore final : public fetch::RunSource {
     std::shared_ptr<const RankedRuns> ranks;  // Null before the seal.
   };
 
+  // Has one of its two members.
+  struct Copy {
+    const std::string& get_path() const {
+      return file ? file->get_path() : attached->object().url();
+    }
+
+    std::optional<ScratchFile> file;
+    std::shared_ptr<const proto::StoredRun> attached;
+  };
+
   // Destruction closes and deletes the run, and so may wait for a disk.
   struct RemovedRun {
-    ScratchFile file;
+    Copy copy;
     std::shared_ptr<const run::RunReader> reader;  // Null unless the run was open.
   };
   using RemovedRuns = std::vector<RemovedRun>;
@@ -70,16 +85,24 @@ class RunStore final : public fetch::RunSource {
 
   run::ReadCache& get_read_cache() { return read_cache_; }
 
-  // Visits the complete runs of a set, and deletes its other files. A later process counts the
-  // retention of the set from this call.
+  // Visits the complete runs of a set in scratch, and deletes its other files. A later process
+  // counts the retention of the set from this call.
   UnreadableRuns visit_runs(uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan,
                             const std::function<void(const run::RunSummary&)>& visit_run);
 
-  Result<run::RunSummary> read_summary(uint64_t run_set_id, uint64_t run_name,
-                                       const std::shared_ptr<const run::RunPlan>& plan);
+  std::vector<proto::StoredRun> list_attached_runs(uint64_t run_set_id) const;
+
+  // Returns a reader of its own, without a run id.
+  Result<std::unique_ptr<run::RunReader>> open_copy(
+      uint64_t run_set_id, uint64_t run_name, const std::shared_ptr<const run::RunPlan>& plan);
+
+  // Reads the footer of run.object.
+  Status check_object(const proto::StoredRun& run, const std::shared_ptr<const run::RunPlan>& plan);
 
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
   Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);
+  // Likewise, for a run that is read from run.object.
+  Status attach_run(uint64_t run_set_id, const proto::StoredRun& run);
 
   // Returns the key index that add_run kept in memory, if it is still there.
   std::optional<run::KeyIndexReader> find_key_index(uint64_t seal_hash, uint32_t run_id) const;
@@ -110,7 +133,7 @@ class RunStore final : public fetch::RunSource {
 
   struct StoredSet {
     ScratchSpace::TimePoint last_use_time;
-    std::map<uint64_t, ScratchFile> files;  // By run name.
+    std::map<uint64_t, Copy> copies;  // By run name.
   };
 
   // Stores the runs of the subdirectories that `scratch_` has locked since the last call.
@@ -119,7 +142,7 @@ class RunStore final : public fetch::RunSource {
   // Returns kUnavailable unless the ranks of `seal_hash` are active.
   Result<uint64_t> get_run_name(uint64_t seal_hash, uint32_t run_id) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  const ScratchFile* find_file(uint64_t run_set_id, uint64_t run_name) const
+  const Copy* find_copy(uint64_t run_set_id, uint64_t run_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Both move runs to `removed`. An absent run is ignored.
   void extract_run(uint64_t run_set_id, uint64_t run_name, RemovedRuns& removed)
@@ -127,11 +150,18 @@ class RunStore final : public fetch::RunSource {
   void extract_all_runs(uint64_t run_set_id, RemovedRuns& removed)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  Status add_copy(uint64_t run_set_id, uint64_t run_name, Copy copy);
+  // `attached` is null for a file in scratch.
+  Result<std::unique_ptr<run::RunReader>> open_reader(
+      const std::string& path, const proto::StoredRun* attached,
+      const std::shared_ptr<const run::RunPlan>& plan, run::RunIdentity identity,
+      run::ReadCache* read_cache = nullptr);
   Result<std::shared_ptr<const run::RunReader>> open_run(const ActiveSet& set,
                                                          run::RunIdentity identity,
-                                                         const std::string& path);
+                                                         const std::string& path,
+                                                         const proto::StoredRun* attached);
   // Reports the loss of the copy at `path`, unless another copy has replaced it. Deletes it, or
-  // after a transient error only closes it.
+  // after a transient error of scratch only closes it.
   void discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
                     const Status& reason);
 

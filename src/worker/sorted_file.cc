@@ -6,6 +6,7 @@
 #include "base/aligned_buffer.h"
 #include "run/run_writer.h"
 #include "worker/cache_share.h"
+#include "worker/run_object.h"
 
 namespace rangesort::worker {
 namespace {
@@ -54,6 +55,19 @@ class MonitoredRowSource final : public sort::RowSource {
   const SortedFileOptions& options_;
 };
 
+// `file` is unused.
+template <typename Source>
+Result<SortedFile> write_object(const std::string& directory_url, const run::RunPlan& plan,
+                                run::RunWriteOptions options, Source& source, ScratchFile file) {
+  file.retain_file();
+  RunObjectWriter writer(directory_url, options.name);
+  options.create_stream = std::bind_front(&RunObjectWriter::create_stream, &writer);
+  RS_ASSIGN_OR_RETURN(
+      const run::RunSummary written,
+      attach_failure_cause(run::write_run(plan, options, source), ErrorSource::kRunStorage));
+  return SortedFile{std::move(file), written, writer.finish_object(written.stored_bytes)};
+}
+
 template <typename Source>
 Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPlan& plan,
                               const run::RunSummary& summary, Source source,
@@ -68,8 +82,13 @@ Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPl
                                   : 0);
   RS_ASSIGN_OR_RETURN(ScratchFile file,
                       attach_failure_cause(scratch.create_file(max_bytes), ErrorSource::kScratch));
+  // As much again is left for the chunks of other tasks.
+  const bool needs_object =
+      !options.run_directory_url.empty() && !summary.annotation.empty() &&
+      (scratch.get_free_bytes() < 2 * max_bytes || !scratch.try_reserve_bytes(file, max_bytes));
   // If scratch is scarce, only what is written is reserved.
-  const bool is_scarce = options.needs_compression || !scratch.try_reserve_bytes(file, max_bytes);
+  const bool is_scarce =
+      needs_object || options.needs_compression || !scratch.try_reserve_bytes(file, max_bytes);
   // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
   const bool is_cached = scratch.get_used_bytes() <= estimate_cache_share_bytes() / 2;
   const double local_byte_cost =
@@ -84,6 +103,9 @@ Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPl
                                         .staging = staging,
                                         .annotation = summary.annotation,
                                         .omitted = summary.omitted};
+  if (needs_object) {
+    return write_object(options.run_directory_url, plan, write_options, source, std::move(file));
+  }
   if (is_scarce) {
     write_options.on_growth = [&](uint64_t file_bytes) {
       return scratch.extend_file(file, file_bytes);

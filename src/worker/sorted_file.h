@@ -1,10 +1,11 @@
-// Sorted files in scratch: runs, and the chunks that a task merges. Errors have a failure cause.
+// Sorted files: runs, and the chunks that a task merges. Errors have a failure cause.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,7 @@ namespace rangesort::worker {
 struct SortedFile {
   ScratchFile file;
   run::RunSummary summary;
+  std::optional<proto::RunObject> object;  // If the run is there, `file` has no path.
 };
 
 struct SortedFileOptions {
@@ -29,6 +31,7 @@ struct SortedFileOptions {
   // Gets the number of units after each part of each file. Its error ends the write.
   std::function<Status(uint64_t unit_count)> on_written;
   std::function<void(Activity)> set_activity;
+  std::string run_directory_url;  // As in MapTask. Chunks always need scratch.
 };
 
 // Has the records of one run.

@@ -38,10 +38,12 @@ SplitWriter::SplitWriter(MapState& state, std::span<std::byte> memory, proto::Ma
       own_memory_(memory),
       split_(split),
       progress_(context_, task_.writes_no_runs() ? 0 : pass_count, end_fraction),
-      file_options_{state.resources.scratch, state.run_set.is_shuffle_local(),
+      file_options_{state.resources.scratch,
+                    state.run_set.is_shuffle_local(),
                     task_.needs_compression(),
                     std::bind_front(&MapProgress::add_written_records, &progress_),
-                    std::bind_front(&SplitWriter::set_sorter_activity, this)} {
+                    std::bind_front(&SplitWriter::set_sorter_activity, this),
+                    task_.run_directory_url()} {
   split_.set_version_hash(task_.ignores_versions() ? 0 : task_.version_hash());
 }
 
@@ -80,8 +82,8 @@ Status SplitWriter::end_extent(int extent_index, const Status& status) {
 Result<std::span<std::byte>> SplitWriter::start_run() {
   borrowed_memory_.reset();
   while (std::ranges::any_of(background_runs_, &BackgroundRun::uses_own_memory)) {
-    const bool has_finished = background_runs_.front().summary.wait_for(std::chrono::seconds(0)) ==
-                              std::future_status::ready;
+    const bool has_finished =
+        background_runs_.front().run.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
     if (!has_finished && background_runs_.size() <= kMaxBackgroundRunCount) {
       RS_ASSIGN_OR_RETURN(borrowed_memory_,
                           state_.resources.arena.try_acquire_memory(own_memory_.size()));
@@ -117,10 +119,10 @@ Status SplitWriter::finish_run(std::unique_ptr<RunBuilder> sorter, const proto::
   const bool uses_own_memory = borrowed_memory_ == nullptr;
   auto store = [this, sorter = std::move(sorter), memory = std::move(borrowed_memory_),
                 plan = state_.plan, expected = std::move(expected)]() mutable {
-    Result<run::RunSummary> summary = store_run(*sorter, *plan, expected);
+    Result<proto::StoredRun> stored = store_run(*sorter, *plan, expected);
     sorter.reset();
     memory.reset();
-    return summary;
+    return stored;
   };
   background_runs_.push_back({uses_own_memory, start_async(std::move(store))});
   return {};
@@ -160,28 +162,33 @@ Status SplitWriter::check_segment(bool has_ended) const {
 }
 
 // Thread-safe.
-Result<run::RunSummary> SplitWriter::store_run(RunBuilder& sorter, const run::RunPlan& plan,
-                                               const run::RunSummary& expected) const {
-  RS_ASSIGN_OR_RETURN(SortedFile run, sorter.write_run(plan, expected));
+Result<proto::StoredRun> SplitWriter::store_run(RunBuilder& sorter, const run::RunPlan& plan,
+                                                const run::RunSummary& expected) const {
+  RS_ASSIGN_OR_RETURN(SortedFile sorted, sorter.write_run(plan, expected));
+  proto::StoredRun run = describe_run(sorted.summary.name);
+  run.set_stored_bytes(sorted.summary.stored_bytes);
+  run.set_min_key(sorted.summary.omitted.min_key);
+  if (sorted.object) *run.mutable_object() = *sorted.object;
+  RunStore& runs = state_.resources.runs;
+  const uint64_t run_set_id = state_.run_set.get_id();
   RS_RETURN_IF_ERROR(attach_failure_cause(
-      state_.resources.runs.add_run(state_.run_set.get_id(), run.summary, std::move(run.file)),
+      sorted.object ? runs.attach_run(run_set_id, run)
+                    : runs.add_run(run_set_id, sorted.summary, std::move(sorted.file)),
       ErrorSource::kScratch));
-  return run.summary;
+  return run;
 }
 
 Status SplitWriter::finish_background_run() {
   context_.set_activity(Activity::kSort);
-  const Result<run::RunSummary> summary = background_runs_.front().summary.get();
+  const Result<proto::StoredRun> run = background_runs_.front().run.get();
   background_runs_.pop_front();
-  return record_run(summary);
+  return record_run(run);
 }
 
-Status SplitWriter::record_run(const Result<run::RunSummary>& summary) {
-  RS_RETURN_IF_ERROR(summary.status());
-  state_.finished_runs[summary->name] = summary->stored_bytes;
-  proto::StoredRun& run = *state_.result.add_stored_runs() = describe_run(summary->name);
-  run.set_stored_bytes(summary->stored_bytes);
-  run.set_min_key(summary->omitted.min_key);
+Status SplitWriter::record_run(const Result<proto::StoredRun>& run) {
+  RS_RETURN_IF_ERROR(run.status());
+  state_.finished_runs[run->name()] = run->stored_bytes();
+  *state_.result.add_stored_runs() = *run;
   return {};
 }
 

@@ -119,15 +119,15 @@ class SplitWriter {
  private:
   struct BackgroundRun {
     bool uses_own_memory;
-    std::future<Result<run::RunSummary>> summary;
+    std::future<Result<proto::StoredRun>> run;
   };
 
   Status check_segment(bool has_ended) const;
   void set_sorter_activity(Activity activity);
-  Result<run::RunSummary> store_run(RunBuilder& sorter, const run::RunPlan& plan,
-                                    const run::RunSummary& expected) const;
+  Result<proto::StoredRun> store_run(RunBuilder& sorter, const run::RunPlan& plan,
+                                     const run::RunSummary& expected) const;
   Status finish_background_run();
-  Status record_run(const Result<run::RunSummary>& summary);
+  Status record_run(const Result<proto::StoredRun>& run);
   proto::StoredRun describe_run(uint64_t name) const;
   proto::MappedSplit describe_split();
 

@@ -161,6 +161,15 @@ Status WorkerService::create_components() {
     message.mutable_runs_lost()->set_is_transient(absl::IsUnavailable(reason));
     outbox_.add_message(std::move(message));
   };
+  const auto send_report = [this](proto::RunStorageReport report) {
+    proto::WorkerMessage message;
+    *message.mutable_run_storage_report() = std::move(report);
+    outbox_.add_message(std::move(message));
+  };
+  const auto report_lost_object = [=](uint64_t run_set_id, const proto::StoredRun& run,
+                                      const Status& reason) {
+    send_report(create_read_report(run_set_id, run, reason));
+  };
   const auto report_fetch_problem = [this](const proto::FetchProblem& problem) {
     proto::WorkerMessage message;
     *message.mutable_fetch_problem() = problem;
@@ -181,7 +190,9 @@ Status WorkerService::create_components() {
                      .index_cache_bytes = std::max(layout.index_cache_bytes, kMinIndexCacheBytes),
                      .max_open_run_count = net::raise_open_file_limit() / 8,
                      .on_run_lost = report_lost_run,
-                     .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes}});
+                     .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes},
+                     .on_object_lost = report_lost_object});
+  run_storage_ = std::make_unique<RunStorageClient>(*runs_, send_report);
   RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
   server_options_.worker_id = scratch_->get_worker_id();
   server_options_.serving_bytes = layout.serving_bytes;
@@ -329,6 +340,11 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
     case Message::kSplitRequest:
       send_split_results(message.split_request());
       break;
+    case Message::kRunStorageRequest:
+      if (run_set_ && run_set_->get_id() == message.run_storage_request().run_set_id()) {
+        run_storage_->add_request(message.run_storage_request(), plan_);
+      }
+      break;
     case Message::kRunDeletion:
       delete_runs(message.run_deletion());
       break;
@@ -396,6 +412,7 @@ Status WorkerService::apply_ranks(const proto::RunRanks& ranks) {
 }
 
 void WorkerService::deactivate_run_set() {
+  run_storage_->abort_requests();
   executor_->abort_maps();
   executor_->abort_reduces_and_queries();
   run_set_.reset();

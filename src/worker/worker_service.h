@@ -13,6 +13,7 @@
 #include "worker/coordinator_link.h"
 #include "worker/maintenance_thread.h"
 #include "worker/probe_timer.h"
+#include "worker/run_storage_client.h"
 #include "worker/task_executor.h"
 #include "worker/worker.h"
 
@@ -96,6 +97,7 @@ class WorkerService final : private SessionHandler {
   std::unique_ptr<fetch::FetchServer> fetch_server_;
   std::unique_ptr<fetch::FetchClient> fetch_client_;
   std::unique_ptr<TaskExecutor> executor_;
+  std::unique_ptr<RunStorageClient> run_storage_;
   std::unique_ptr<MaintenanceThread> maintenance_thread_;
 };
 

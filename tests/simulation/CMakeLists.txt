@@ -2,8 +2,9 @@ add_executable(simulator
   dataset_checker.cc dataset_run.cc model_sync.cc
   event_loop.cc fault_injector.cc faults.cc fiber.cc input_checker.cc input_injector.cc
   invariant_checker.cc loss_monitor.cc model_client.cc model_coordinator.cc model_fetch.cc
-  model_input.cc model_network.cc model_split_reader.cc model_storage.cc model_task.cc
-  model_worker.cc progress_checker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc
+  model_input.cc model_network.cc model_run_storage.cc model_split_reader.cc model_storage.cc
+  model_task.cc model_worker.cc preemption_run.cc
+  progress_checker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc
   waste_checker.cc world.cc)
 target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
 # Any change of the scheduler or the model gives a seed another run, so a failed seed becomes a
@@ -22,6 +23,10 @@ endforeach()
 foreach(first_seed RANGE 1 400 100)
   add_test(NAME simulation/stream_seed_${first_seed}
            COMMAND simulator --streams --seed ${first_seed} --count 100)
+endforeach()
+foreach(first_seed RANGE 1 400 100)
+  add_test(NAME simulation/preemption_seed_${first_seed}
+           COMMAND simulator --preemptions --seed ${first_seed} --count 100)
 endforeach()
 # These once failed. tests/known_bugs/test_known_repeated_work.py has those that still do.
 foreach(seed 4601 12021528 12049960 13004145 15010692 15021310 15069759 15071286 15097515 16016521

@@ -24,6 +24,7 @@ ModelClient::ModelClient(World& world, Options options)
   request_.set_range_count(options_.range_count);
   request_.set_compression(options_.compression);
   request_.set_trusts_upload_checksums(options_.trusts_upload_checksums);
+  request_.set_run_storage_url(options_.run_storage_url);
   request_.set_priority(options_.priority);
   world.loop.schedule_action(options_.delay_ms + world.loop.draw_integer(100, 1000),
                              [this] { handle_timer(); });

@@ -24,6 +24,7 @@ class ModelClient {
     // Whether it excludes the files that an error names, and now and then any other.
     bool excludes_files = false;
     bool trusts_upload_checksums = false;
+    std::string run_storage_url;
   };
 
   ModelClient(World& world, Options options);

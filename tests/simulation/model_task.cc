@@ -186,11 +186,17 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
       std::erase_if(records, [&](Record record) { return get_key(record) < min_key; });
   const uint64_t size_bytes = records.size() * kRecordSize;
   Hardware& hardware = worker_.get_hardware();
-  RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
+  const bool needs_object =
+      !task_.map().run_directory_url().empty() && worker_.get_scratch_free_bytes() < 2 * size_bytes;
+  if (!needs_object) RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
   const uint64_t sort_bytes = size_bytes * world_.loop.draw_integer(80, 120) / 100;
   RS_RETURN_IF_ERROR(wait_for_work({hardware.processor.reserve_work(sort_bytes)}, 0));
   RS_RETURN_IF_ERROR(wait_for_cuts());
-  for (int piece = 0; piece < kPieceCount; ++piece) {
+  if (needs_object) {
+    RS_RETURN_IF_ERROR(
+        transfer_with_store(hardware.host.outbound_link, size_bytes, 1, progress_share));
+  }
+  for (int piece = 0; piece < kPieceCount && !needs_object; ++piece) {
     Reservation write = hardware.disk.reserve_work(size_bytes / kPieceCount);
     if (world_.shape.has_write_cache && !hardware.is_disk_hung)
       write = hardware.processor.reserve_work(size_bytes / 10);
@@ -199,7 +205,7 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   if (is_aborted_ && !worker_.get_disk().runs.contains(run_set_->get_id())) {
     return fail_task(proto::TaskFailure::ABORTED, "the run set was released");
   }
-  RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
+  RS_RETURN_IF_ERROR(needs_object ? check_run_storage() : check_scratch_space(size_bytes));
   proto::RunSummary& summary = *reader.get_split().mutable_runs()->rbegin();
   summary.set_stored_bytes(size_bytes);
   proto::StoredRun& description = *result_.add_stored_runs();
@@ -216,7 +222,11 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   if (reader.has_ended() && !proto::is_segment(task_.map()))
     *run->description.mutable_split() = reader.get_split();
   world_.waste.handle_stored_run(description);
-  worker_.get_disk().runs[run_set_->get_id()][summary.name()] = run;
+  RunPointer& copy = worker_.get_disk().runs[run_set_->get_id()][summary.name()] = run;
+  if (needs_object) {
+    copy = world_.run_storage.create_object(task_.map().run_directory_url(), *run);
+    description = copy->description;
+  }
   world_.losses.record_relocatable_runs(worker_.get_node());
   return {};
 }
@@ -358,6 +368,15 @@ Result<std::string> ModelTask::finish_upload(const std::vector<Record>& output) 
 Status ModelTask::check_scratch_space(uint64_t size_bytes) {
   if (worker_.get_scratch_free_bytes() >= size_bytes) return {};
   return fail_task(proto::TaskFailure::SCRATCH_FULL, "no space left in scratch");
+}
+
+Status ModelTask::check_run_storage() {
+  const Status status = world_.run_storage.check_write(worker_);
+  if (status.ok()) return status;
+  result_.mutable_failure()->set_is_of_run_storage(true);
+  return fail_task(absl::IsUnavailable(status) ? proto::TaskFailure::STORAGE_UNAVAILABLE
+                                               : proto::TaskFailure::SCRATCH_FULL,
+                   get_message(status));
 }
 
 // A map or a digest task goes before reducers.

@@ -58,6 +58,7 @@ class ModelTask {
   Result<std::string> finish_upload(const std::vector<Record>& output);
 
   Status check_scratch_space(uint64_t size_bytes);
+  Status check_run_storage();
   Status acquire_memory();
   void release_memory();
   Status transfer_with_store(ModelResource& link, uint64_t size_bytes, int64_t request_count,

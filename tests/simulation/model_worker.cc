@@ -29,7 +29,9 @@ std::shared_ptr<const proto::CoordinatorMessage> parse_shared_frame(const rpc::F
 uint64_t Disk::get_used_bytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [run_set_id, set_runs] : runs) {
-    for (const auto& [name, run] : set_runs) used_bytes += run->description.stored_bytes();
+    for (const auto& [name, run] : set_runs) {
+      if (!run->description.has_object()) used_bytes += run->description.stored_bytes();
+    }
   }
   return used_bytes;
 }
@@ -91,6 +93,9 @@ void ModelWorker::start_process() {
   if (process_->is_alive) return;
   process_ = std::make_shared<Process>(Process{.node = node_});
   hardware_.has_power = true;
+  for (auto& [run_set_id, runs] : disk_.runs) {
+    std::erase_if(runs, [](const auto& run) { return run.second->description.has_object(); });
+  }
   if (disk_.worker_id.empty()) disk_.worker_id = fmt::format("{}-{:.6}", node_, world_.draw_id());
   memory_.incarnation = world_.draw_id();
   memory_.arena.free_bytes = get_arena_bytes();
@@ -286,6 +291,11 @@ void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorM
       return set_ranks({message, &message->run_ranks()});
     case Message::kRunDeletion:
       return delete_runs(message->run_deletion());
+    case Message::kRunStorageRequest:
+      if (message->run_storage_request().run_set_id() != get_run_set_id()) return;
+      return world_.run_storage.handle_request(
+          *this, message->run_storage_request(),
+          [this, run_set = memory_.run_set] { return memory_.run_set == run_set; });
     case Message::kAwaitDeletions: {
       proto::WorkerMessage reply;
       reply.set_deletions_done(true);
@@ -447,6 +457,11 @@ std::optional<ModelRun> ModelWorker::find_run(uint64_t seal_hash, uint32_t run_i
     const auto run = runs->second.find(name);
     if (run != runs->second.end()) {
       const StoredRun& stored = *run->second;
+      if (stored.description.has_object() &&
+          !world_.run_storage.try_read_object(*this, get_run_set_id(), stored.description)) {
+        runs->second.erase(run);
+        return std::nullopt;
+      }
       return ModelRun{run_id, stored.records, stored.omitted_count, stored.description.min_key()};
     }
   }

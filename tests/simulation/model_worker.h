@@ -31,7 +31,7 @@ struct ActiveJob {
   fetch::RunLocationTable locations;
 };
 
-// Scratch space, which outlives the process.
+// Scratch space, which outlives the process, and the attached runs, which the next one lacks.
 struct Disk {
   uint64_t get_used_bytes() const;
   // Whether it holds the last run of the split, and so its result.

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "dataset_run.h"
+#include "preemption_run.h"
 #include "scenarios.h"
 #include "seeded_run.h"
 
@@ -20,6 +21,7 @@ struct Options {
   bool has_capacity_faults = false;
   bool has_dataset = false;
   bool has_long_streams = false;
+  bool has_preemptions = false;
   bool is_traced = false;
 };
 
@@ -39,11 +41,14 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
     crash_message = fmt::format("FAILED seed={}: crashed\n", seed);
     World world(seed, options.is_traced, [&](EventLoop& loop) {
       if (scenario != nullptr) return scenario->shape;
+      if (options.has_preemptions) return draw_preemption_shape(loop);
       if (options.has_long_streams) return draw_stream_shape(seed, loop);
       return options.has_dataset ? draw_dataset_shape(loop) : draw_shape(seed, loop);
     });
     if (scenario != nullptr) {
       run_scenario(world, *scenario);
+    } else if (options.has_preemptions) {
+      run_with_preemptions(world);
     } else if (options.has_dataset) {
       run_dataset_with_random_faults(world);
     } else {
@@ -92,6 +97,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("--streams", options.has_long_streams,
                "Sort a few compressed files of several runs each");
   app.add_flag("--dataset", options.has_dataset, "Run the transactions of a dataset");
+  app.add_flag("--preemptions", options.has_preemptions,
+               "Keep replacing the workers of a job that has run storage");
   app.add_flag("--trace", options.is_traced, "Print every fault, task and event");
 }
 

@@ -171,6 +171,16 @@ void WasteChecker::handle_map(const proto::Task& task, const proto::JobRecord& r
   job.largest_task_bytes = std::max(job.largest_task_bytes, size_bytes);
   const auto result = record.mapped_splits().find(map.split_id());
   const bool has_result = result != record.mapped_splits().end();
+  if (has_result && world_.has_only_preemptions) {
+    for (const proto::RunSummary& run : result->second.runs()) {
+      const bool is_stored =
+          std::ranges::count(map.skipped_run_names(), run.name()) == 0 &&
+          (!proto::is_segment(map) || std::ranges::count(map.expected_run_names(), run.name()) > 0);
+      world_.checker.check_condition(
+          !is_stored || !record.run_objects().contains(run.name()),
+          "I6: a map recomputes a run that has an object:", task.attempt().attempt_id());
+    }
+  }
   const bool is_mapped = has_result && result->second.version_hash() == map.version_hash();
   history.attempt_bytes.push_back(size_bytes);
   if (has_result) ++history.rerun_count;
@@ -297,7 +307,8 @@ void WasteChecker::handle_result(Node node, const proto::TaskResult& result) {
   }
   const proto::MappedSplit& split = result.split();
   TaskHistory& task = jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, split.split_id()}];
-  if (split.runs().empty() || split.runs().rbegin()->stored_bytes() == 0) {
+  if (split.runs().empty() || split.runs().rbegin()->stored_bytes() == 0 ||
+      result.stored_runs().rbegin()->has_object()) {
     task.unstored_version_hash = split.version_hash();
   } else if (world_.losses.has_lost_runs(node)) {
     // What is lost is its run, which the map of a later version with equal content skips.

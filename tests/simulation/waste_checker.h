@@ -81,8 +81,8 @@ class WasteChecker {
     uint64_t loss_count = 0;             // Of attempts, stored runs and accepted files.
     std::set<std::vector<std::string>> attempted_versions;  // Of a map's files.
     std::vector<std::string> last_versions;
-    // Of a result that no stored run holds, because the map skipped its last run or ignored
-    // versions.
+    // Of a result that no inventory has, because the map skipped its last run, wrote it to run
+    // storage, or ignored versions.
     std::optional<uint64_t> unstored_version_hash;
     // At its last assignment.
     Node node = 0;

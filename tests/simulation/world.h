@@ -15,6 +15,7 @@
 #include "model_input.h"
 #include "model_network.h"
 #include "model_resource.h"
+#include "model_run_storage.h"
 #include "model_storage.h"
 #include "waste_checker.h"
 
@@ -73,6 +74,7 @@ struct World {
   ModelNetwork network{loop};
   storage::MemoryStorage storage;
   ModelStorage coordinator_storage{*this};
+  ModelRunStorage run_storage{*this};
   ModelResource store{loop, kStoreBytesPerMs* static_cast<double>(shape.worker_count)};
   int64_t store_latency_ms = 10;  // Of a worker's request, before the store's slowdown.
   ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed,
@@ -104,6 +106,7 @@ struct World {
   // Whether the only faults are crashes, which never justify a second copy of a run.
   bool has_only_crashes = false;
   bool has_only_input_changes = false;
+  bool has_only_preemptions = false;  // Then no run with an object needs a map.
   bool discards_sample = false;
   bool has_commit_started = false;
   bool has_job_failed = false;

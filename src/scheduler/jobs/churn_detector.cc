@@ -35,7 +35,7 @@ std::string ChurnDetector::describe_churn(Instant now) const {
   if (burst_count_ < kMinBurstCount || now - progress_time_ <= kPolicy.progress_timeout) return {};
   return fmt::format(
       "workers keep being lost: worker_count={} have left since the job last advanced, and their "
-      "work is being repeated; use workers that live longer",
+      "work is being repeated; pass --run-storage, or use workers that live longer",
       departure_count_);
 }
 

@@ -489,9 +489,12 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
   // The job may still follow a change of its input, so its seal must check the count too.
   const bool adds_count =
       request.has_expected_record_count() && !job.request().has_expected_record_count();
+  const bool sets_run_storage = !request.run_storage_url().empty() &&
+                                request.run_storage_url() != job.request().run_storage_url();
   if (deadline_unix_ms != job.deadline_unix_ms() ||
-      request.priority() != job.request().priority() || adds_count) {
+      request.priority() != job.request().priority() || adds_count || sets_run_storage) {
     proto::JobRequest updated = job.request();
+    if (sets_run_storage) updated.set_run_storage_url(request.run_storage_url());
     if (adds_count) updated.set_expected_record_count(request.expected_record_count());
     updated.set_priority(request.priority());
     update_request(job, std::move(updated), deadline_unix_ms, /*discards_plan=*/false);

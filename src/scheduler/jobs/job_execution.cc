@@ -152,7 +152,7 @@ void JobExecution::advance_sealing() {
 
 void JobExecution::assign_tasks() {
   if (maps_->is_awaiting_runs()) return;
-  if (!sampling_ || sampling_->allows_maps()) maps_->get_tasks().assign_tasks();
+  if (!sampling_ || sampling_->allows_maps()) maps_->assign_tasks();
   if (!reduces_) return;
   maps_->get_runs().send_locations();
   reduces_->get_tasks().assign_tasks();
@@ -233,7 +233,7 @@ void JobExecution::handle_worker_joined(Worker& worker, bool has_results) {
 
 void JobExecution::handle_worker_changed(const Worker& worker) {
   for (TaskSet* tasks : list_task_sets()) tasks->handle_health_changed(worker.index);
-  if (maps_) maps_->get_runs().handle_holder_changed(worker.index);
+  if (maps_) maps_->handle_worker_changed(worker);
   if (reduces_) reduces_->handle_worker_changed(worker.index);
 }
 

@@ -64,6 +64,7 @@ constexpr RequestField kRequestFields[] = {
     {"expected_worker_count", kNothing},
     {"stops_with_client", kNothing},
     {"trusts_upload_checksums", kNothing},
+    {"run_storage_url", kNothing},
     {"prepare", kNothing},
     {"priority", kNothing},
 };

@@ -6,6 +6,7 @@
 #include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
+#include "proto/run_storage.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -207,6 +208,12 @@ void JobRegistry::release_job(const proto::JobRecord& job) {
       send_released_run_sets(cluster_.workers.get_worker(worker.index));
     }
   });
+}
+
+void JobRegistry::repeat_run_storage_cleanup(const proto::JobRecord* job) {
+  if (job != nullptr && job->released() && !proto::list_run_directory_urls(*job).empty()) {
+    cleanup_.repeat_cleanup(job->job_id());
+  }
 }
 
 void JobRegistry::send_released_run_sets(Worker& worker) {

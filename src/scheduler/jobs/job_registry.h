@@ -38,6 +38,8 @@ class JobRegistry {
   bool try_accept_reduce_result(const proto::TaskResult& result);
   StagingCleanup& get_cleanup() { return cleanup_; }
   void send_released_run_sets(Worker& worker);
+  // Call when a worker may have written a run object of `job`, which may be null.
+  void repeat_run_storage_cleanup(const proto::JobRecord* job);
   // Expires stopped jobs, stages queued ones, and cleans up after released ones.
   void maintain_jobs();
   // Fails each unfinished job: it may have been cancelled after the state's backup was made.

@@ -34,7 +34,7 @@ MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failur
       runs_(job.context, job.cluster),
       catalog_(job, runs_),
       tasks_(job.context, job.cluster, catalog_.get_split_count(), create_policy()),
-      recovery_(job, runs_, catalog_, tasks_),
+      recovery_(job, runs_, catalog_, storage_, tasks_),
       task_states_(catalog_.get_split_count()),
       context_message_(create_context_message(job.job, /*requests_inventory=*/true)) {
   if (proto::is_sealed(job.job)) runs_.set_ranks(partition::rank_runs(job.job));
@@ -135,7 +135,8 @@ void MapStage::fill_task(proto::Task& task) const {
   map = create_map_task(job_.job, entry.split, catalog_.get_extents(index));
   map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
-  map.set_min_key(catalog_.choose_min_key());
+  if (!storage_.needs_whole_copies()) map.set_min_key(catalog_.choose_min_key());
+  map.set_run_directory_url(storage_.choose_map_directory());
   if (!proto::is_sealed(job_.job)) {
     map.set_largest_split_factor(static_cast<float>(catalog_.get_entry(0).size_bytes) /
                                  static_cast<float>(std::max<uint64_t>(entry.size_bytes, 1)));
@@ -213,6 +214,10 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
 // two that fit only singly would fail each other on every retry. Once a map fits nowhere, it tries
 // again only with more space, or before the job fails.
 bool MapStage::must_wait_for_scratch(const Worker& worker, uint32_t index) const {
+  if (!insufficient_free_bytes_.contains(worker.index) &&
+      !storage_.choose_map_directory().empty()) {
+    return false;
+  }
   uint64_t running_bytes = 0;
   for (const Attempt* attempt : job_.cluster.attempts.get_attempts_on(worker.index)) {
     if (job_.is_map_attempt(attempt->identity) && !attempt->is_stalled && !attempt->is_aborted()) {
@@ -272,6 +277,7 @@ void MapStage::handle_tick() {
     if (tasks_.get_required_count() == 0) job_.shortage.clear();
   }
   check_arena_sizes();
+  storage_.handle_tick();
   tasks_.handle_tick();
 }
 
@@ -299,12 +305,19 @@ void MapStage::clear_shortage() {
 void MapStage::handle_worker_joined(Worker& worker) {
   job_.context.add_effect(SendMessage{worker.session_id, context_message_});
   runs_.subscribe_worker(worker.index);
+  if (!worker.draining) storage_.handle_worker_changed(worker);
   if (!worker.run_set_ids.insert(job_.job.run_set_id()).second) {
     inventory_deadlines_[worker.index] = job_.context.get_now() + kPolicy.inventory_timeout;
   }
 }
 
+void MapStage::handle_worker_changed(const Worker& worker) {
+  runs_.handle_holder_changed(worker.index);
+  storage_.handle_worker_changed(worker);
+}
+
 void MapStage::handle_worker_lost(const Worker& worker) {
+  storage_.handle_worker_changed(worker);
   runs_.remove_worker(worker.index);
   inventory_deadlines_.erase(worker.index);
   incomplete_inventories_.erase(worker.index);
@@ -358,6 +371,11 @@ void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMe
     handle_result(worker, message.result());
   } else if (message.has_inventory() && message.inventory().run_set_id() == job.run_set_id()) {
     handle_inventory(worker, message.inventory());
+  } else if (const proto::RunStorageReport& report = message.run_storage_report();
+             message.has_run_storage_report() && report.run_set_id() == job.run_set_id()) {
+    if (storage_.handle_report(worker, report)) {
+      handle_run_lost(worker, report.run().name(), report.error());
+    }
   } else if (message.has_runs_lost() && message.runs_lost().run_set_id() == job.run_set_id()) {
     for (const RunName name : message.runs_lost().run_names()) {
       if (message.runs_lost().is_transient()) {
@@ -373,7 +391,7 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
   // Several maps may finish before the next heartbeat reports their runs.
   proto::Heartbeat& heartbeat = job_.cluster.workers.get_worker(worker.index).heartbeat;
   for (const proto::StoredRun& run : result.stored_runs()) {
-    if (result.has_failure()) break;
+    if (result.has_failure() || run.has_object()) break;
     const uint64_t stored_bytes = std::min(run.stored_bytes(), heartbeat.scratch_free_bytes());
     heartbeat.set_scratch_free_bytes(heartbeat.scratch_free_bytes() - stored_bytes);
     heartbeat.set_scratch_used_bytes(heartbeat.scratch_used_bytes() + stored_bytes);
@@ -517,6 +535,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   const uint32_t index = attempt.identity.index();
   const Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
   Failure::Cause cause = failure.cause();
+  if (failure.is_of_run_storage()) storage_.record_map_failure();
   if (const RunRecovery::SegmentTask* task = recovery_.find_segment_task(index)) {
     if (cause == Failure::ABORTED) return false;
     recovery_.forbid_division(task->split_index);
@@ -551,7 +570,8 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   if (cause == Failure::SCRATCH_FULL) {
     is_final = is_final || (!attempt.is_optional && is_awaiting_departed_worker(index));
     if (try_delete_bad_runs() ||
-        (is_final && (is_checking_input() || try_await_deletions(job_, attempt.start_time)))) {
+        (is_final && (storage_.try_replace_scratch(attempt.start_time) || is_checking_input() ||
+                      try_await_deletions(job_, attempt.start_time)))) {
       return false;
     }
     if (is_final && job_.context.get_now() >= scratch_retry_time_) {
@@ -637,6 +657,9 @@ double MapStage::compute_progress() const {
 }
 
 void MapStage::update_need(uint32_t index, bool may_divide) {
+  for (const auto& [name, stored_bytes] : catalog_.get_entry(index).stored_bytes_by_run) {
+    storage_.update_run(name);
+  }
   RunRecovery::Demand demand = recovery_.assess_split(index);
   task_states_[index].missing_names = std::move(demand.missing_names);
   delayed_indexes_.erase(index);
@@ -687,6 +710,11 @@ void MapStage::update_needs() {
     for (uint32_t index = 0; index < task_states_.size(); ++index) indexes.insert(index);
   }
   for (const uint32_t index : indexes) update_need(index);
+}
+
+void MapStage::assign_tasks() {
+  storage_.send_requests();
+  tasks_.assign_tasks();
 }
 
 }  // namespace rangesort::scheduler

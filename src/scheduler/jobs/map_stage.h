@@ -10,6 +10,7 @@
 #include "scheduler/jobs/read_timeout_monitor.h"
 #include "scheduler/jobs/run_catalog.h"
 #include "scheduler/jobs/run_recovery.h"
+#include "scheduler/jobs/run_storage.h"
 #include "scheduler/jobs/run_table.h"
 #include "scheduler/jobs/stage.h"
 
@@ -54,8 +55,11 @@ class MapStage final : public Stage {
   // Call once the job has its cuts, for which maps wait before their first write.
   void send_cuts();
   void handle_worker_joined(Worker& worker);
+  // Call when the worker's health changes or it starts draining.
+  void handle_worker_changed(const Worker& worker);
   void handle_worker_lost(const Worker& worker);
-  // Takes map results, whoever started the attempt, inventories and lost runs.
+  // Takes map results, whoever started the attempt, inventories, lost runs and reports of run
+  // storage.
   void handle_worker_message(const Worker& worker, const proto::WorkerMessage& message);
   // Takes results that arrived before this stage existed, like those in an inventory.
   void add_results(const std::vector<proto::MappedSplit>& results);
@@ -71,6 +75,8 @@ class MapStage final : public Stage {
   void prepare_adoption(uint32_t index, bool is_of_earlier_epoch);
   // Decides which maps are needed.
   void update_needs();
+  // Starts maps, uploads and attachments.
+  void assign_tasks();
   // True while a worker that may hold runs has not listed them.
   bool is_awaiting_runs() const;
   // Whether some run is missing, or only on a holder that does not answer.
@@ -123,6 +129,7 @@ class MapStage final : public Stage {
   ExecutionContext& job_;
   RunTable runs_;
   RunCatalog catalog_;
+  RunStorage storage_{job_, runs_, catalog_};
   TaskSet tasks_;
   RunRecovery recovery_;
   std::vector<Task> task_states_;  // By split.

@@ -45,6 +45,9 @@ class RunCatalog {
   // Returns the least key that an unaccepted range may hold, if enough ranges precede it for a map
   // to gain by omitting their records. Otherwise returns an empty key.
   std::string choose_min_key() const;
+  bool is_partial_copy(RunName name, WorkerIndex holder) const {
+    return min_keys_.contains({name, holder});
+  }
   // Call after a range is revoked. Deletes the partial copies that lack records of it.
   void delete_insufficient_copies();
 

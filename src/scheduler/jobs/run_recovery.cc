@@ -39,7 +39,7 @@ bool RunRecovery::has_available_copy(RunName name) const {
 bool RunRecovery::needs_holder(const Worker& worker) const {
   return are_runs_required_ &&
          std::ranges::any_of(runs_.get_runs_on(worker.index), [&](RunName name) {
-           return runs_.find_best_holder(name) == worker.index;
+           return runs_.find_best_holder(name) == worker.index && !storage_.needs_no_holder(name);
          });
 }
 
@@ -61,6 +61,7 @@ bool RunRecovery::is_rerun_faster_than_waiting(WorkerIndex holder) {
 }
 
 Need RunRecovery::compute_run_need(RunName name, bool is_running) {
+  if (storage_.replaces_map(name)) return Need::kNone;
   const Availability availability = runs_.get_availability(name);
   if (!are_runs_required_) {
     // A running rerun continues, because the commit may revoke a range and need the run again.
@@ -105,8 +106,8 @@ RunRecovery::Demand RunRecovery::assess_runs(std::span<const RunName> names, boo
       demand.missing_names.push_back(name);
     }
     demand.need = std::max(demand.need, need);
-    demand.has_lost_run |= availability == Availability::kLost;
-    demand.delays_reducers = demand.delays_reducers || demand.has_lost_run ||
+    demand.has_lost_run |= availability == Availability::kLost && !storage_.replaces_map(name);
+    demand.delays_reducers = demand.delays_reducers || availability == Availability::kLost ||
                              job_.cluster.health.get_health(*runs_.find_best_holder(name)).state >=
                                  HealthState::kUnreachable;
   }

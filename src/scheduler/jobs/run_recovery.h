@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "scheduler/jobs/run_catalog.h"
+#include "scheduler/jobs/run_storage.h"
 #include "scheduler/jobs/split_segments.h"
 #include "scheduler/tasks/task_set.h"
 
@@ -17,7 +18,7 @@ namespace rangesort::scheduler {
 
 // Decides which runs need a new copy, and which maps make it. A copy is required if a run has only
 // lost ones. It is a relocation if the holder drains or is slow, and optional if the run's one copy
-// is at risk.
+// is at risk. RunStorage may make the copy instead.
 //
 // While runs of a split with run starts need copies, each segment of it is a task, with an index
 // after those of the splits. A segment that fails, for whatever reason, is no evidence about the
@@ -40,8 +41,9 @@ class RunRecovery {
   };
 
   // The arguments must outlive this object. `maps` has a task for each split of `catalog`.
-  RunRecovery(ExecutionContext& job, const RunTable& runs, const RunCatalog& catalog, TaskSet& maps)
-      : job_(job), runs_(runs), catalog_(catalog), maps_(maps) {}
+  RunRecovery(ExecutionContext& job, const RunTable& runs, const RunCatalog& catalog,
+              const RunStorage& storage, TaskSet& maps)
+      : job_(job), runs_(runs), catalog_(catalog), storage_(storage), maps_(maps) {}
 
   // Returns true if the job has entered or left the commit, which changes the need of every run.
   bool follow_phase();
@@ -85,6 +87,7 @@ class RunRecovery {
   ExecutionContext& job_;
   const RunTable& runs_;
   const RunCatalog& catalog_;
+  const RunStorage& storage_;
   TaskSet& maps_;
   bool are_runs_required_ = job_.job.phase() != proto::COMMIT;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.

@@ -5,8 +5,10 @@
 
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "proto/run_storage.h"
 #include "scheduler/jobs/map_messages.h"
 #include "scheduler/jobs/plan_stage.h"
+#include "scheduler/jobs/run_storage.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -65,12 +67,10 @@ void RunRelocation::handle_inventory(const Worker& worker, const proto::RunInven
   }
 }
 
-void RunRelocation::create_tasks(const proto::JobRecord& job) {
+std::set<RunName> RunRelocation::list_missing_names(const proto::JobRecord& job) const {
   std::set<RunName> missing_names;
-  for (const Worker& worker : cluster_.workers.get_workers()) {
-    if (!worker.draining || !cluster_.is_responsive(worker.index)) continue;
-    has_last_copy_[worker.index] = false;
-    const std::vector<RunName>& names = run_names_by_worker_[worker.index];
+  for (const auto& [index, names] : run_names_by_worker_) {
+    if (!cluster_.workers.get_worker(index).draining || !cluster_.is_responsive(index)) continue;
     missing_names.insert(names.begin(), names.end());
   }
   for (const auto& [index, names] : run_names_by_worker_) {
@@ -78,9 +78,50 @@ void RunRelocation::create_tasks(const proto::JobRecord& job) {
     if (!worker.is_connected() || worker.draining) continue;
     for (const RunName name : names) missing_names.erase(name);
   }
-  for (auto& [index, has_last_copy] : has_last_copy_) {
-    has_last_copy = std::ranges::any_of(run_names_by_worker_[index],
-                                        [&](RunName name) { return missing_names.contains(name); });
+  std::erase_if(missing_names, [&](RunName name) { return job.run_objects().contains(name); });
+  return missing_names;
+}
+
+bool RunRelocation::advance_uploads(const proto::JobRecord& job) {
+  if (!std::exchange(has_requested_uploads_, true) && proto::has_run_storage(job)) {
+    upload_progress_time_ = context_.get_now();
+    const std::set<RunName> missing_names = list_missing_names(job);
+    for (const auto& [index, names] : run_names_by_worker_) {
+      const Worker& worker = cluster_.workers.get_worker(index);
+      proto::RunStorageRequest request;
+      for (const RunName name : names) {
+        if (cluster_.is_responsive(index) && missing_names.contains(name) &&
+            upload_sessions_.emplace(name, worker.session_id).second) {
+          request.add_uploaded_run_names(name);
+        }
+      }
+      if (request.uploaded_run_names().empty()) continue;
+      send_run_storage_request(context_, job, worker, std::move(request));
+    }
+  }
+  return context_.get_now() - upload_progress_time_ < kPolicy.hang_timeout &&
+         std::ranges::any_of(upload_sessions_, [&](const auto& entry) {
+           return cluster_.workers.find_by_session(entry.second) != nullptr;
+         });
+}
+
+void RunRelocation::handle_report(const Worker& worker, const proto::RunStorageReport& report) {
+  if (report.run_set_id() != run_set_id_ || !report.is_upload()) return;
+  upload_progress_time_ = context_.get_now();
+  upload_sessions_.erase(report.run().name());
+  if (report.error().empty()) return;
+  last_error_ = report.error();
+  std::erase_if(upload_sessions_,
+                [&](const auto& entry) { return entry.second == worker.session_id; });
+}
+
+void RunRelocation::create_tasks(const proto::JobRecord& job) {
+  const std::set<RunName> missing_names = list_missing_names(job);
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (!worker.draining || !cluster_.is_responsive(worker.index)) continue;
+    has_last_copy_[worker.index] =
+        std::ranges::any_of(run_names_by_worker_[worker.index],
+                            [&](RunName name) { return missing_names.contains(name); });
   }
   run_names_by_worker_.clear();
   const proto::PinnedInputs inputs(job);
@@ -143,7 +184,8 @@ bool RunRelocation::try_finish(const proto::JobRecord& job) {
   if (!tasks_) {
     if (cluster_.workers.is_awaiting_workers() ||
         std::ranges::any_of(inventory_deadlines_,
-                            [&](const auto& entry) { return now < entry.second; })) {
+                            [&](const auto& entry) { return now < entry.second; }) ||
+        advance_uploads(job)) {
       return false;
     }
     create_tasks(job);

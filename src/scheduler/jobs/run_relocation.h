@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,10 +21,11 @@ bool needs_relocation(const Cluster& cluster, const proto::JobRecord& job, const
 bool is_relocation_due(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker,
                        Instant now);
 
-// Recomputes the runs of a prepared or failed job that only draining workers hold. It logs nothing
-// but an event, so the job keeps its state, counters and expiry, and finds the new copies in its
-// next inventories. If a map fails on all workers, the holders stay unless they discard runs.
-// Requires: no job is running, since a worker has one active run set.
+// Uploads the runs of a prepared or failed job that only draining workers hold, or else recomputes
+// them. It logs nothing but their objects and an event, so the job keeps its state, counters and
+// expiry, and finds the new copies in its next inventories. If a map fails on all workers, the
+// holders stay unless they discard runs. Requires: no job is running, since a worker has one active
+// run set.
 class RunRelocation {
  public:
   RunRelocation(Context& context, Cluster& cluster, const proto::JobRecord& job);
@@ -42,6 +44,7 @@ class RunRelocation {
   }
   void handle_worker_joined(Worker& worker);
   void handle_inventory(const Worker& worker, const proto::RunInventory& inventory);
+  void handle_report(const Worker& worker, const proto::RunStorageReport& report);
   // `result` is null if the session ended.
   void handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result);
   // Starts the maps. Returns true, and releases the holders, once nothing is left to wait for.
@@ -49,6 +52,9 @@ class RunRelocation {
   bool try_finish(const proto::JobRecord& job);
 
  private:
+  std::set<RunName> list_missing_names(const proto::JobRecord& job) const;
+  // Returns true while a holder has yet to answer.
+  bool advance_uploads(const proto::JobRecord& job);
   void create_tasks(const proto::JobRecord& job);
 
   Context& context_;
@@ -61,6 +67,10 @@ class RunRelocation {
   const std::shared_ptr<const proto::CoordinatorMessage> context_message_;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<WorkerIndex, std::vector<RunName>> run_names_by_worker_;
+  bool has_requested_uploads_ = false;
+  // By run name, the session that uploads it, until that or an earlier one of the session fails.
+  std::map<RunName, SessionId> upload_sessions_;
+  Instant upload_progress_time_;
   std::vector<proto::MapTask> maps_;
   std::optional<TaskSet> tasks_;  // Once the inventories have arrived.
   size_t success_count_ = 0;

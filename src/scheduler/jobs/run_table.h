@@ -34,7 +34,8 @@ class RunTable {
   // Returns that of the run's best copy, or kLost if it has none.
   Availability get_availability(RunName name) const;
 
-  // Returns the runs whose copies or holders changed since the last call.
+  void mark_changed(RunName name);
+  // Returns the runs that were marked, or whose copies or holders changed, since the last call.
   std::set<RunName> take_changed_runs() { return std::exchange(changed_runs_, {}); }
 
   // Gives each run its id, and tells all workers. Call it once.
@@ -53,7 +54,6 @@ class RunTable {
  private:
   // Lower is better.
   std::pair<Availability, bool> rank_holder(WorkerIndex holder) const;
-  void mark_changed(RunName name);
   void send_ranks(WorkerIndex index);
   void send_update(const std::set<uint32_t>& run_ids, const std::set<WorkerIndex>& recipients);
 

@@ -6,6 +6,7 @@
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/record_sizes.h"
+#include "proto/run_storage.h"
 #include "scheduler/jobs/plan_stage.h"
 #include "scheduler/jobs/run_eviction.h"
 
@@ -100,6 +101,7 @@ bool SampleStage::is_awaiting_tasks() const {
 
 bool SampleStage::check_scratch_space() {
   const proto::JobRecord& job = job_.job;
+  if (proto::has_run_storage(job)) return true;
   const WorkerTable& workers = job_.cluster.workers;
   const double stored_fraction =
       stored_fraction_count_ == 0 ? 1 : stored_fraction_sum_ / stored_fraction_count_;

@@ -1,6 +1,7 @@
 #include "scheduler/jobs/staging_cleanup.h"
 
 #include "proto/persistent_state.h"
+#include "proto/run_storage.h"
 #include "scheduler/jobs/published_job.h"
 
 namespace rangesort::scheduler {
@@ -65,7 +66,7 @@ bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& clea
 }
 
 void StagingCleanup::schedule_delayed_cleanup(const proto::JobRecord& job) {
-  if (!proto::is_published_in_place(job)) return;
+  if (!proto::is_published_in_place(job) && proto::list_run_directory_urls(job).empty()) return;
   delayed_cleanup_times_[job.job_id()] = context_.get_now() + kPolicy.delayed_cleanup_delay;
 }
 
