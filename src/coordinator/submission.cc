@@ -111,6 +111,8 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
         input::digest_files(files, format, compared_bytes + format.record_size(), stop_token));
     for (size_t index = 0; index < files.size(); ++index) {
       const proto::InputFile& file = files[index];
+      // It has changed as much as one that the listing lacks.
+      if (absl::IsNotFound(contents[index].status())) continue;
       read_error.Update(contents[index].status());
       if (!contents[index].ok()) ++unreadable_count;
       if (!contents[index].ok() || contents[index]->size_bytes() != file.size_bytes()) continue;

@@ -1,5 +1,6 @@
 """The command of a finished job is repeated after its files got other versions."""
 
+import itertools
 import json
 import os
 import shutil
@@ -8,6 +9,7 @@ import pytest
 
 from support.inputs import InputTree
 from support.namespace import Namespace
+from support.s3_proxy import S3Proxy, make_error_action
 
 
 def drop_capabilities(cluster):
@@ -46,6 +48,25 @@ def test_refusal_names_the_error_of_a_file_that_cannot_be_compared(cluster):
     assert "may have changed" in message and "Permission denied" in message
     path.chmod(0o600)
     tree.submit(job, expected_status=0)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_file_that_vanishes_after_the_listing_is_a_change_like_one_that_is_not_listed(
+        cluster, minio_server):
+    proxy = cluster.enter_context(S3Proxy(minio_server.address))
+    cluster.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server_port}"
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat", "input/b.dat")
+    job = tree.sort(["input"], "output", ["input/a.dat", "input/b.dat"])
+    tree.write_files("input/b.dat")
+    # The listing reads the file's head, and the comparison follows.
+    rule = proxy.add_rule(r"^GET \S*/input/b\.dat", itertools.chain(
+        [lambda request: request.send_reply(request.fetch_reply())],
+        itertools.repeat(make_error_action(404, "NoSuchKey"))))
+    result = tree.submit(job, expected_status=2)
+    assert rule.match_count > 1
+    assert json.loads(result.stdout)["error"]["reason"] == "input_changed"
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

@@ -1,21 +1,9 @@
 """Open bugs in which a valid command is refused."""
 
-import subprocess
-
 import numpy as np
 
-from support.cluster import BINARY
 from support.known_bug import expect_bug, mark_known_bug
 from support.records import create_job
-
-
-@mark_known_bug(300)
-def test_repeat_is_accepted_although_a_file_vanishes_during_its_comparison():
-    result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--seed", "63100248"],
-                            capture_output=True, text=True)
-    assert result.returncode == 0 or "a repeated submission was refused" in result.stdout, result
-    with expect_bug():
-        assert result.returncode == 0, result.stdout
 
 
 @mark_known_bug(302)
