@@ -28,6 +28,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [framing-test](framing-test.md): one framing test for binary records.
 - [adoption](adoption.md): adoption of earlier outputs.
 - [overlap-rule](overlap-rule.md): one overlap rule.
+- [window-samples](window-samples.md): samples that find a file inside a much larger one.
 - [dataset-sync](dataset-sync.md): what `dataset sync` decides itself, and what it leaves to a job.
 - [dataset-correction-chains](dataset-correction-chains.md): corrections that meet other changes.
 - [moved-inputs](moved-inputs.md): an input moves only by a declaration.
@@ -355,7 +356,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [262](bug-262-second-input-counts-as-a-move.md) | A second input directory replaces the files of the first | fixed |
 | [263](bug-263-withdrawal-of-a-former-url.md) | The withdrawal of a moved and corrected file's former URL removes nothing | fixed |
 | [264](bug-264-correction-with-another-compression.md) | A correction with another compression suffix is sorted beside the old content | fixed |
-| [300](bug-300-repeat-refused-for-a-vanished-file.md) | A repeated command is refused if a file vanishes during its comparison | open |
+| [300](bug-300-repeat-refused-for-a-vanished-file.md) | A repeated command is refused if a file vanishes during its comparison | fixed |
 | [301](bug-301-stream-reruns-exceed-the-budget.md) | Optional maps of compressed input exceed their budget | open |
 | [302](bug-302-two-record-kinds-are-refused.md) | Valid records of two kinds are refused for a false period | open |
 | [340](bug-340-discarded-file-is-rewritten.md) | A file that an expiry gave up is ignored after it is rewritten | fixed |

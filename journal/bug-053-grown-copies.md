@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A copy under another name is sorted beside its original if the original is small and in the middle of a file over three times as large, has one record, or has under 16 and is not at the start; deliver only new records, or keep the name.
+Known issue: A copy under another name is sorted beside its original if the original is small, corrected or reordered and in the middle of a file over three times as large, has one record, or has under 16 and is not at the start; deliver only new records, or keep the name.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 
@@ -110,3 +110,7 @@ The first version applied the old majority to the extra entries. It doubled the 
 **What remains:** an original below the table's size, or below 1/128 of the larger file, is found only up to a ratio of 3. In a night of 40 TB and 50,000 files, that includes one of average size. `test_small_original_in_the_middle_of_a_much_larger_file_is_refused` is the expected failure.
 
 The new cases of `test_overlapping_files.py` and `test_day_and_the_month_that_has_it_in_its_middle_overlap` had status 0 before. The bound on the log in `test_coordinator_growth.py` gained the term for the extra entries.
+
+## Window samples
+
+[Window samples](window-samples.md) find an original in one piece from 512 KiB and 1/40 of the larger file, or from 15 MB in a night of 40 TB. `test_half_hour_in_the_middle_of_a_week_is_refused_in_one_job_and_in_a_read` and its counterpart for datasets had status 0 before. The expected failure has an original of 5 KB.

@@ -1,8 +1,11 @@
-// Usage: overlap_benchmark [FILE_COUNT [RECORD_COUNT]]
+// Usage: overlap_benchmark [windows | FILE_COUNT [RECORD_COUNT]]
 // Without arguments, prints how often the overlap rule refuses random pairs of each kind, with
-// sketches of 64 entries, with extra entries, and with the digests of release 1.3. Otherwise prints
-// the time of the index for that many distinct files, with and without a common header and filler.
+// sketches of 64 entries, with extra entries, and with the digests of release 1.3. With `windows`,
+// prints how often the window samples alone do, by the windows that the smaller file fills.
+// Otherwise prints the time of the index for that many distinct files, with and without a common
+// header and filler.
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <chrono>
@@ -155,16 +158,66 @@ void print_refusal_rates() {
       const auto [left_records, right_records] = make_pair(original);
       const proto::SourceFile left = make_source(left_records, 0);
       const proto::SourceFile right = make_source(right_records, 1);
-      const double fraction = kOriginalEntryCount / original.size();
+      const proto::SampleRates rates = make_sketch_rates(kOriginalEntryCount / original.size());
       refused_count += count_refusal(left, right);
-      extra_count += count_refusal(make_source(left_records, 0, fraction),
-                                   make_source(right_records, 1, fraction));
+      extra_count +=
+          count_refusal(make_source(left_records, 0, rates), make_source(right_records, 1, rates));
       legacy_count +=
           count_refusal(convert_to_legacy_source(left), convert_to_legacy_source(right));
     }
     fmt::print("{:48} refused_percent={:7.3f} extra_percent={:7.3f} legacy_percent={:7.3f}\n", name,
                100.0 * refused_count / kPairCount, 100.0 * extra_count / kPairCount,
                100.0 * legacy_count / kPairCount);
+  }
+}
+
+// The smaller file is a part of the larger one, in which `is_shared(position, index)` selects the
+// records that stay. `position` is from 0 to 1.
+void print_window_rate(std::string_view name, double min_window_count,
+                       const std::function<bool(double position, uint64_t index)>& is_shared) {
+  constexpr size_t kWindowRecordCount = 8192;
+  constexpr size_t kWindowCount = 64;
+  constexpr int kPairCountPerLargeFile = 20;
+  proto::SampleRates rates;
+  rates.set_base_window_count(kWindowCount);
+  std::mt19937_64 random;
+  Records large_records;
+  proto::SourceFile large;
+  int found_count = 0;
+  for (int index = 0; index < kPairCount / 2; ++index) {
+    if (index % kPairCountPerLargeFile == 0) {
+      large_records = make_records(random() / 2, kWindowCount * kWindowRecordCount);
+      large = make_source(large_records, 0, rates);
+    }
+    const size_t count = min_window_count * kWindowRecordCount + random() % kWindowRecordCount;
+    Records records = make_records(large_records[random() % (large_records.size() - count)], count);
+    for (size_t position = 0; position < count; ++position) {
+      uint64_t& record = records[position];
+      if (!is_shared(static_cast<double>(position) / count, record)) record = ~record;
+    }
+    found_count += static_cast<int>(has_embedded_copy(large, make_source(records, 1)));
+  }
+  fmt::print("{:40} window_count={:2} found_percent={:7.3f}\n", name, min_window_count,
+             200.0 * found_count / kPairCount);
+  std::fflush(stdout);
+}
+
+void print_window_rates() {
+  const auto share_bursts = [](double fraction, uint64_t burst_count) {
+    const auto max_hash = static_cast<uint64_t>(std::ldexp(fraction, 64));
+    return [=](double, uint64_t record) {
+      const uint64_t burst = record / burst_count;
+      return XXH3_64bits(&burst, sizeof burst) < max_hash;
+    };
+  };
+  for (const double count : {4, 6, 8}) {
+    print_window_rate("copy", count, [](double, uint64_t) { return true; });
+    print_window_rate("copy: 10% corrected", count, share_bursts(0.9, 1));
+    print_window_rate("distinct: block of 49%", count,
+                      [](double position, uint64_t) { return std::abs(position - 0.5) < 0.245; });
+    print_window_rate("distinct: 25% shared", count, share_bursts(0.25, 1));
+    print_window_rate("distinct: 10% shared in bursts", count, share_bursts(0.1, 50));
+    print_window_rate("distinct: 25% shared in bursts", count, share_bursts(0.25, 50));
   }
 }
 
@@ -191,6 +244,10 @@ int main(int argument_count, char** arguments) {
   using namespace rangesort::provenance;
   if (argument_count == 1) {
     print_refusal_rates();
+    return 0;
+  }
+  if (std::string_view(arguments[1]) == "windows") {
+    print_window_rates();
     return 0;
   }
   for (const Records& start : {Records(), join_records({make_records(0, 15), Records(20, 15)})}) {

@@ -10,8 +10,8 @@
 namespace rangesort::input {
 
 RecordScanner::RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format,
-                             uint32_t first_run_index, double sketch_fraction)
-    : format_(format), first_run_index_(first_run_index), sketch_fraction_(sketch_fraction) {
+                             uint32_t first_run_index, proto::SampleRates sample_rates)
+    : format_(format), first_run_index_(first_run_index), sample_rates_(std::move(sample_rates)) {
   split_.set_split_id(split_id);
   while (split_.contents_size() < extent_count) split_.add_contents();
 }
@@ -23,7 +23,7 @@ Status RecordScanner::add_records(const RecordBlock& block) {
   }
   proto::MappedSplit::Content& content = *split_.mutable_contents(block.extent_index);
   proto::ContentDigest& digest = *content.mutable_digest();
-  if (content.size_bytes() == 0) provenance::set_sketch_fraction(digest, sketch_fraction_);
+  if (content.size_bytes() == 0) provenance::set_sample_rates(digest, sample_rates_);
   const uint32_t record_size = format_.record_size;
   const uint64_t earlier_checksum = digest.ordered_checksum();
   run_.set_checksum(run_.checksum() + provenance::add_to_digest(digest, block.records, record_size,

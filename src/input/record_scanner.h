@@ -17,7 +17,7 @@ class RecordScanner {
  public:
   // The first record is that of the split's run `first_run_index`.
   RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format,
-                uint32_t first_run_index = 0, double sketch_fraction = 0);
+                uint32_t first_run_index = 0, proto::SampleRates sample_rates = {});
 
   // For ReadCallbacks. An error of add_records is one of FramingChecker.
   Status add_records(const RecordBlock& block);
@@ -31,7 +31,7 @@ class RecordScanner {
  private:
   const RecordFormat format_;
   const uint64_t first_run_index_;
-  const double sketch_fraction_;
+  const proto::SampleRates sample_rates_;
   proto::MappedSplit split_;
   std::optional<FramingChecker> checker_;  // Of the current extent.
   uint64_t file_weight_ = 0;               // Of the current extent.

@@ -46,7 +46,7 @@ struct TextReadOptions {
   uint64_t max_bad_record_count = 0;  // In each extent.
   // Where the first record of a part starts, in place of the guess.
   std::optional<uint64_t> record_start_offset;
-  double sketch_fraction = 0;  // See provenance/content_digest.h.
+  proto::SampleRates sample_rates;
 };
 
 // `extents` are whole files, or one part of a raw file. The start of a part other than the first is

@@ -31,7 +31,12 @@ constexpr uint64_t kMaxSketchCount = 300'000;
 // A merge inherits the extra entries of each night's sketches. These take 45 MB.
 constexpr uint64_t kMaxExtraEntryCount = 8 << 20;
 
-enum class Samples : uint8_t { kLegacy, kBaseSketch, kWholeSketch };
+// The samples that a list has room for.
+struct Samples {
+  bool has_sketches = false;
+  bool has_extra_entries = false;
+  bool has_windows = false;
+};
 
 // By the values of RecordTerminator, SkippedFile::Reason and DuplicatePolicy.
 constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
@@ -57,11 +62,16 @@ void encode_digest(const proto::ContentDigest& digest, Samples samples, ObjectWr
   element.add_bytes("ordered_checksum", format_checksum(digest.ordered_checksum()));
   element.add_bytes("first_record_checksum", format_checksum(digest.first_record_checksum()));
   if (!provenance::is_legacy_digest(digest)) {
-    element.add_bytes("sketch", encode_base64_hashes(samples == Samples::kWholeSketch
+    element.add_bytes("sketch", encode_base64_hashes(samples.has_extra_entries
                                                          ? provenance::make_span(digest.sketch())
                                                          : provenance::get_base_sketch(digest)));
     element.add_bytes("segment_hashes",
                       encode_base64_hashes(provenance::make_span(digest.segment_hashes())));
+    if (samples.has_windows && digest.has_windows()) {
+      element.add_number("window_size_bits", digest.windows().size_bits());
+      element.add_bytes("window_hashes",
+                        encode_base64_hashes(provenance::make_span(digest.windows().hashes())));
+    }
   } else if (!digest.head_hashes().empty()) {
     element.add_bytes("head_hashes", fmt::format("{:08x}", fmt::join(digest.head_hashes(), "")));
   }
@@ -91,9 +101,9 @@ ObjectWriter encode_file(const File& file, Samples samples) {
   }
   for (const auto& [name, hash] : hashes.items()) element.add_bytes(name, hash);
   if (file.has_digest()) {
-    encode_digest(samples == Samples::kLegacy ? provenance::convert_to_legacy_digest(file.digest())
-                                              : file.digest(),
-                  samples, element);
+    encode_digest(
+        !samples.has_sketches ? provenance::convert_to_legacy_digest(file.digest()) : file.digest(),
+        samples, element);
   }
   return element;
 }
@@ -145,6 +155,11 @@ void decode_file(const JsonField& element, File& file) {
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   decode_base64_hashes(element.get_optional("sketch"), *digest.mutable_sketch());
   decode_base64_hashes(element.get_optional("segment_hashes"), *digest.mutable_segment_hashes());
+  if (element.has_member("window_hashes")) {
+    proto::WindowSamples& windows = *digest.mutable_windows();
+    windows.set_size_bits(element["window_size_bits"].get_unsigned(63));
+    decode_base64_hashes(element["window_hashes"], *windows.mutable_hashes());
+  }
   decode_hex_hashes(element.get_optional("head_hashes"), *digest.mutable_head_hashes());
   decode_hex_hashes(element.get_optional("body_hashes"), *digest.mutable_body_hashes());
   digest.set_tail_checksum(element.get_optional("tail_checksum").get_checksum());
@@ -207,14 +222,19 @@ void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
 }
 
 Samples select_samples(const auto& files, const proto::Provenance& provenance) {
-  if (files.size() + provenance.inherited_sources_size() > kMaxSketchCount) return Samples::kLegacy;
+  if (files.size() + provenance.inherited_sources_size() > kMaxSketchCount) return {};
   uint64_t extra_count = 0;
+  uint64_t list_bytes = 0;  // The windows, in base64, take the room that the entries leave.
   const auto add_file = [&](const auto& file) {
     extra_count += std::max(file.digest().sketch_size() - provenance::kSketchSize, 0);
+    list_bytes +=
+        get_list_entry_bytes(file.url()) + uint64_t{6} * file.digest().windows().hashes_size();
   };
   for (const proto::InputFile& file : files) add_file(file);
   for (const proto::SourceFile& file : provenance.inherited_sources()) add_file(file);
-  return extra_count > kMaxExtraEntryCount ? Samples::kBaseSketch : Samples::kWholeSketch;
+  return {.has_sketches = true,
+          .has_extra_entries = extra_count <= kMaxExtraEntryCount,
+          .has_windows = list_bytes <= kMaxInputListBytes};
 }
 
 std::string serialize_files(const auto& files, const proto::InputOptions& options,

@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "provenance/float_code.h"
 #include "provenance/legacy_digest.h"
 #include "sort/checksum.h"
 
@@ -23,27 +24,12 @@ constexpr uint64_t kIndexMultiplier = 0x9e3779b97f4a7c15;
 constexpr uint64_t kMixMask = 0xbb67ae8584caa73b;
 
 constexpr int kSegmentFractionBits = std::countr_zero(kSegmentsPerDoubling);
-// The smallest of many hashes start with zeros, so the sketch stores them as floating-point
-// numbers.
 constexpr int kSketchFractionBits = 25;
 
 // Quadratic in `value`, so that the changes of two exchanged pairs of records do not cancel.
 uint64_t mix_bits(uint64_t value) {
   const __uint128_t product = __uint128_t{value} * (value ^ kMixMask);
   return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
-}
-
-// Returns the rank of `value`, rounded down, among the integers with `fraction_bits` after their
-// leading one.
-uint32_t encode_float(uint64_t value, int fraction_bits) {
-  const int shift = std::max(0, static_cast<int>(std::bit_width(value)) - fraction_bits - 1);
-  return (static_cast<uint32_t>(shift) << fraction_bits) + static_cast<uint32_t>(value >> shift);
-}
-
-// Returns the largest value that encode_float maps to `code`.
-uint64_t decode_float_maximum(uint32_t code, int fraction_bits) {
-  const uint32_t shift = std::max(1U, code >> fraction_bits) - 1;
-  return (uint64_t{code - (shift << fraction_bits)} << shift) + ((uint64_t{1} << shift) - 1);
 }
 
 struct Segment {
@@ -151,6 +137,27 @@ uint64_t add_record_hashes(proto::ContentDigest& digest, uint64_t first_index,
   return checksum;
 }
 
+// Requires: the tail_hashes of `digest` end before the record at `offset`.
+void add_to_windows(std::span<const uint64_t> hashes, uint64_t offset, uint32_t record_size,
+                    proto::ContentDigest& digest) {
+  proto::WindowSamples& windows = *digest.mutable_windows();
+  uint32_t previous_hash = 0;
+  if (digest.tail_hashes().empty()) {
+    extend_windows(offset, windows);
+    previous_hash = static_cast<uint32_t>(hashes.front());
+    hashes = hashes.subspan(1);
+    offset += record_size;
+  } else {
+    previous_hash = *digest.tail_hashes().rbegin();
+  }
+  WindowSampler sampler;
+  for (const uint64_t hash : hashes) {
+    sampler.add_pair(hash_record_pair(previous_hash, hash), offset, windows);
+    previous_hash = static_cast<uint32_t>(hash);
+    offset += record_size;
+  }
+}
+
 // Returns XXH3-64 of `record`, which ends with LF, without the CRs before each LF.
 [[gnu::noinline]] uint64_t hash_with_line_feeds(std::string_view record) {
   std::array<char, 1024> small_copy;
@@ -169,12 +176,19 @@ uint64_t add_record_hashes(proto::ContentDigest& digest, uint64_t first_index,
 }  // namespace
 
 // See journal/bug-053-grown-copies.md for the cost.
-double compute_sketch_fraction(double record_count) {
+proto::SampleRates compute_sample_rates(uint64_t input_bytes, uint32_t record_bytes,
+                                        uint64_t file_count) {
   constexpr double kMaxEntryCount = 1 << 20;
-  return std::min(16 * std::sqrt(record_count), kMaxEntryCount) / std::max(record_count, 1.0);
+  const double record_count = std::max(static_cast<double>(input_bytes) / record_bytes, 1.0);
+  proto::SampleRates rates;
+  rates.set_sketch_fraction(std::min(16 * std::sqrt(record_count), kMaxEntryCount) / record_count);
+  set_window_limits(input_bytes, file_count, rates);
+  return rates;
 }
 
-void set_sketch_fraction(proto::ContentDigest& digest, double fraction) {
+void set_sample_rates(proto::ContentDigest& digest, const proto::SampleRates& rates) {
+  if (rates.base_window_count() > 0) *digest.mutable_windows()->mutable_rates() = rates;
+  const double fraction = rates.sketch_fraction();
   if (!(fraction > 0)) return;
   const uint64_t max_hash =
       fraction < 1 ? static_cast<uint64_t>(std::ldexp(fraction, 64)) : UINT64_MAX;
@@ -188,6 +202,7 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
   uint64_t checksum = 0;
   while (const size_t count = std::min(hashes.size(), records.size() / record_size)) {
     sort::hash_records(records, record_size, std::span(hashes).first(count));
+    add_to_windows(std::span(hashes).first(count), first_index * record_size, record_size, digest);
     checksum += add_record_hashes(digest, first_index, count,
                                   [&](uint64_t index) { return hashes[index]; });
     records = records.subspan(count * record_size);
@@ -202,6 +217,12 @@ uint64_t TextDigester::add_record(std::string_view record, uint64_t offset) {
   digest_.set_record_count(count + 1);
   digest_.set_checksum(digest_.checksum() + record_hash);
   const uint64_t hash = add_identity(record, record_hash, offset);
+  if (count == 0) {
+    extend_windows(offset, *digest_.mutable_windows());
+  } else {
+    window_sampler_.add_pair(hash_record_pair(tail_hashes_[(count - 1) % kTailRecordCount], hash),
+                             offset, *digest_.mutable_windows());
+  }
   tail_hashes_[count % kTailRecordCount] = static_cast<uint32_t>(hash);
   const uint64_t index =
       starts_file_ && count < kHeadRecordCount ? count : std::max<uint64_t>(offset, count);
@@ -251,6 +272,13 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
   total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
   total.set_ordered_checksum(total.ordered_checksum() + next.ordered_checksum());
+  if (!next.windows().hashes().empty()) {
+    std::optional<uint64_t> boundary_hash;  // That pair of records is in neither extent.
+    if (!total.tail_hashes().empty()) {
+      boundary_hash = hash_record_pair(*total.tail_hashes().rbegin(), next.first_record_checksum());
+    }
+    append_windows(next.windows(), boundary_hash, *total.mutable_windows());
+  }
   append_tail_hashes(make_span(next.tail_hashes()), *total.mutable_tail_hashes());
   if (is_legacy_digest(total) || is_legacy_digest(next)) {
     const proto::ContentDigest legacy_next = convert_to_legacy_digest(next);
@@ -272,6 +300,12 @@ void finish_digest(proto::ContentDigest& digest) {
   digest.set_tail_checksum(get_tail_checksum(digest));
   digest.clear_tail_hashes();
   digest.clear_max_extra_entry();
+  if (has_too_few_windows(digest.windows())) {
+    digest.clear_windows();
+  } else {
+    digest.mutable_windows()->clear_rates();
+    digest.mutable_windows()->clear_first_index();
+  }
   // The head of such a file has all its records, so a sketch would add nothing.
   if (!is_legacy_digest(digest) &&
       std::cmp_less_equal(digest.segment_hashes_size(), kHeadRecordCount)) {

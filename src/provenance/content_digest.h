@@ -12,12 +12,13 @@
 #include <utility>
 
 #include "proto/job.pb.h"
+#include "provenance/window_samples.h"
 
 namespace rangesort::provenance {
 
 // The sketch samples the distinct records uniformly, wherever they are: it has the smallest values
 // that their hashes give, in increasing order. A large file may have extra ones; see
-// set_sketch_fraction.
+// set_sample_rates.
 inline constexpr int kSketchSize = 64;
 inline constexpr int kMaxSketchSize = 4096;
 
@@ -43,13 +44,15 @@ inline std::span<const uint32_t> get_base_sketch(const proto::ContentDigest& dig
   return make_span(digest.sketch()).first(std::min(digest.sketch_size(), kSketchSize));
 }
 
-// Returns the sketch fraction for a job with about `record_count` records. Its extra entries are
-// then about 16 times the square root of that count, and at most a million.
-double compute_sketch_fraction(double record_count);
+// The job's sketches then have about 16 times the square root of its record count as extra
+// entries, and at most a million. See also set_window_limits.
+proto::SampleRates compute_sample_rates(uint64_t input_bytes, uint32_t record_bytes,
+                                        uint64_t file_count);
 
-// Lets the sketch grow to about `fraction` of the distinct records. It then has a sample of a file
-// of over 20 / `fraction` records that lies anywhere in this one. Requires: `digest` is empty.
-void set_sketch_fraction(proto::ContentDigest& digest, double fraction);
+// Lets the sketch grow to about rates.sketch_fraction() of the distinct records. It then has a
+// sample of any file of over 20 / that fraction of records, in any order. Requires: `digest` is
+// empty.
+void set_sample_rates(proto::ContentDigest& digest, const proto::SampleRates& rates);
 
 // Adds `records`, which start at `first_index` of their file. Returns their
 // compute_record_checksum. Requires: `digest` is empty, or ends at `first_index`.
@@ -60,8 +63,9 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
 // records precede it, so a record's segment is chosen by its offset, except in the file's head.
 class TextDigester {
  public:
-  explicit TextDigester(bool starts_file, double sketch_fraction = 0) : starts_file_(starts_file) {
-    set_sketch_fraction(digest_, sketch_fraction);
+  explicit TextDigester(bool starts_file, const proto::SampleRates& rates = {})
+      : starts_file_(starts_file) {
+    set_sample_rates(digest_, rates);
   }
 
   // `offset` counts from the end of the file's header. Returns XXH3-64 of `record`.
@@ -79,6 +83,7 @@ class TextDigester {
   std::array<uint32_t, kTailRecordCount> tail_hashes_{};  // By record_count, cyclically.
   uint64_t next_segment_start_ = 0;
   uint32_t max_sampled_hash_ = 0;
+  WindowSampler window_sampler_;
 };
 
 // Equal for files with the same records in any order. For text, line ends, blank lines and a byte
@@ -97,7 +102,7 @@ inline bool has_no_records(const proto::SourceFile& file) {
 }
 
 // Extends `total`, which starts at the start of its file, by the next extent. The result is
-// that of the smaller sketch fraction, and independent of the division, unless a release up to 1.3
+// that of the lower sample rates, and independent of the division, unless a release up to 1.3
 // has computed a part; see legacy_digest.h. Requires: neither is empty or finished.
 void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next);
 

@@ -27,7 +27,7 @@ proto::ContentDigest compute_extent_digest(const Records& records, size_t begin_
                                            size_t end_index, double sketch_fraction,
                                            std::mt19937& random) {
   proto::ContentDigest digest;
-  set_sketch_fraction(digest, sketch_fraction);
+  set_sample_rates(digest, make_sketch_rates(sketch_fraction));
   for (size_t index = begin_index; index < end_index;) {
     const size_t count = std::min<size_t>(random() % 40, end_index - index);
     const auto block = std::as_bytes(std::span(records).subspan(index, count));
@@ -70,7 +70,7 @@ TEST(ContentDigestTest, IsIndependentOfTheDivisionIntoExtentsAndBlocks) {
     bool has_legacy_part = false;
     const proto::ContentDigest digest =
         compute_divided_digest(records, round % 2 * 20, sketch_fraction, random, has_legacy_part);
-    const proto::SourceFile whole = make_source(records, 0, sketch_fraction);
+    const proto::SourceFile whole = make_source(records, 0, make_sketch_rates(sketch_fraction));
     ASSERT_EQ(digest.DebugString(),
               (has_legacy_part ? convert_to_legacy_source(whole) : whole).digest().DebugString())
         << "round=" << round;
@@ -106,7 +106,7 @@ TEST(ContentDigestTest, SketchIsThatOfTheRecordsWithTheSmallestHashes) {
 TEST(ContentDigestTest, SketchGrowsToItsFractionWithinBounds) {
   const Records records = make_records(0, 100'000);
   const auto make_sketch = [&](double fraction) {
-    return make_source(records, 0, fraction).digest().sketch();
+    return make_source(records, 0, make_sketch_rates(fraction)).digest().sketch();
   };
   EXPECT_EQ(make_sketch(0.0001).size(), kSketchSize);
   EXPECT_NEAR(make_sketch(0.01).size(), 1000, 100);
@@ -115,7 +115,8 @@ TEST(ContentDigestTest, SketchGrowsToItsFractionWithinBounds) {
   for (const double fraction : {0.0, 0.01}) {
     const auto sketch = make_sketch(fraction);
     EXPECT_THAT(sketch, ElementsAreArray(largest.data(), sketch.size()));
-    EXPECT_EQ(compare_sources(make_source(records, 0, fraction), make_source(records, 1, 2)),
+    EXPECT_EQ(compare_sources(make_source(records, 0, make_sketch_rates(fraction)),
+                              make_source(records, 1, make_sketch_rates(2))),
               Relation::kEqual);
   }
 }

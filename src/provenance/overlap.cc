@@ -8,6 +8,7 @@
 #include "base/compressed_name.h"
 #include "provenance/content_digest.h"
 #include "provenance/legacy_digest.h"
+#include "provenance/window_samples.h"
 
 namespace rangesort::provenance {
 namespace {
@@ -129,7 +130,8 @@ bool is_contained(const proto::SourceFile& file, const proto::SourceFile& other)
     return true;
   }
   if (sample.absent_count >= sample.present_count + kRefutationMargin) return false;
-  // The sketch of a much larger file gives too small a sample, but a copy starts or ends alike.
+  // The sketch of a much larger file gives too small a sample, but a copy keeps its order.
+  if (has_embedded_copy(other, file)) return true;
   const uint64_t tail_checksum = get_tail_checksum(file.digest());
   if (tail_checksum != 0 && tail_checksum == get_tail_checksum(other.digest())) return true;
   const Hashes hashes = get_segment_hashes(file.digest());
@@ -159,7 +161,7 @@ Relation compare_sources(const proto::SourceFile& left, const proto::SourceFile&
 
 void compute_index_keys(const proto::SourceFile& file, std::vector<IndexKey>& keys) {
   // Seeds that keep the kinds of keys apart. A long segment has its index as its seed.
-  enum Seed : uint8_t { kShortSegment, kSketch, kWholeHash };
+  enum Seed : uint8_t { kShortSegment, kSketch, kWindow, kWholeHash };
   const auto add_key = [&](uint64_t value, uint64_t seed, bool is_weak) {
     keys.push_back(
         {static_cast<uint32_t>(XXH3_64bits_withSeed(&value, sizeof value, seed)), is_weak});
@@ -172,6 +174,9 @@ void compute_index_keys(const proto::SourceFile& file, std::vector<IndexKey>& ke
   keys.clear();
   for (const uint32_t entry : digest.sketch()) {
     if ((entry & kRepeatedRecordFlag) == 0) add_key(entry, kSketch, /*is_weak=*/true);
+  }
+  for (const uint32_t hash : digest.windows().hashes()) {
+    if (hash != kEmptyWindowHash) add_key(hash, kWindow, /*is_weak=*/true);
   }
   size_t index = 0;
   for (const uint32_t hash : get_segment_hashes(digest)) add_segment_key(index++, hash);

@@ -26,12 +26,18 @@ inline Records join_records(const std::vector<Records>& parts) {
   return records;
 }
 
+inline proto::SampleRates make_sketch_rates(double sketch_fraction) {
+  proto::SampleRates rates;
+  rates.set_sketch_fraction(sketch_fraction);
+  return rates;
+}
+
 inline proto::SourceFile make_source(const Records& records, size_t name_index,
-                                     double sketch_fraction = 0) {
+                                     const proto::SampleRates& rates = {}) {
   proto::SourceFile file;
   file.set_url(fmt::format("/in/{}.dat", name_index));
   file.set_size_bytes(records.size() * sizeof(uint64_t));
-  set_sketch_fraction(*file.mutable_digest(), sketch_fraction);
+  set_sample_rates(*file.mutable_digest(), rates);
   add_to_digest(*file.mutable_digest(), std::as_bytes(std::span(records)), sizeof(uint64_t), 0);
   finish_digest(*file.mutable_digest());
   return file;

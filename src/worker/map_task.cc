@@ -54,7 +54,7 @@ class SplitMapper {
         record_size_(state.run_set.get_format().get_layout().get_record_size()),
         format_{record_size_, task_.record_terminator()},
         scanner_(task_.split_id(), state.extents.size(), format_, task_.first_run_index(),
-                 task_.sketch_fraction()),
+                 task_.sample_rates()),
         run_starts_(kMaxRunStartBytes * memory.records.size() / state.resources.arena.get_size()),
         writer_(
             state, memory.records, scanner_.get_split(),

@@ -45,7 +45,7 @@ class TextMapper final : public input::TextConsumer {
     input::TextReadOptions options = {.memory = decompression_,
                                       .checks_hashes = state_.checks_hashes,
                                       .max_bad_record_count = task_.max_bad_record_count()};
-    options.sketch_fraction = state_.task.sketch_fraction();
+    options.sample_rates = state_.task.sample_rates();
     if (task_.has_record_start_offset()) options.record_start_offset = task_.record_start_offset();
     Status status = start_run();
     if (status.ok()) {

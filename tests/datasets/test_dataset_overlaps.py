@@ -6,7 +6,7 @@ import pytest
 from support.checker import read_manifest
 from support.datasets import make_scans
 from support.nights import DAYS
-from support.records import RECORD_SIZE
+from support.records import RECORD_SIZE, make_records
 
 FILLER = np.full((20, RECORD_SIZE), ord(" "), np.uint8)
 
@@ -52,6 +52,18 @@ def test_day_and_the_month_that_has_it_in_its_middle_overlap(nights, is_original
     nights.expected_files["new"] = nights.deliver_file(f"{DAYS[1]}/new.dat", make_scans(16))
     check_copies_are_pending(nights, {f"{DAYS[1]}/b.dat.gz": second})
     nights.check_expected_files()
+
+
+@pytest.mark.parametrize("is_original_first", [True, False])
+def test_half_hour_and_the_week_that_has_it_in_its_middle_overlap(nights, is_original_first):
+    week = make_records(336 * 2500, seed=109)
+    first, second = [week[333_333:335_833], week][::1 if is_original_first else -1]
+    nights.deliver_file(f"{DAYS[0]}/a.dat", first)
+    nights.run_sync()
+    nights.deliver_file(f"{DAYS[1]}/b.dat", second)
+    assert "overlapping" in nights.run_sync(expected_status=4).stderr
+    assert nights.list_pending_urls() == [nights.get_file_url(f"{DAYS[1]}/b.dat")]
+    assert len(nights.run_read().stdout) == first.nbytes
 
 
 @pytest.mark.all_storages

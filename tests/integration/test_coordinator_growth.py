@@ -20,6 +20,8 @@ MAX_LOG_BYTES_PER_TASK = 1000
 MAX_BASE_LOG_BYTES = 10_000
 # The extra entries of the sketches; at most 4 MiB for any job.
 EXTRA_SKETCH_BYTES = 4 * 16 * RECORD_COUNT**0.5
+# The 4 files have up to 512 windows each, and their first splits as many again.
+WINDOW_BYTES = 4 * 4 * 2 * 512
 # The first job's threads and buffers, and the pages of the binary that it uses.
 MAX_BASE_RSS_BYTES = 6 * 2**20
 MAX_RSS_BYTES_PER_FILE = 1024
@@ -52,7 +54,7 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
     status = cluster.get_status(job_id)
     task_count = status["maps"]["total"] + status["reduces"]["total"]
     assert task_count > range_count + 10
-    assert log_bytes <= (MAX_BASE_LOG_BYTES + EXTRA_SKETCH_BYTES
+    assert log_bytes <= (MAX_BASE_LOG_BYTES + EXTRA_SKETCH_BYTES + WINDOW_BYTES
                          + MAX_LOG_BYTES_PER_TASK * task_count)
     assert (coordinator.get_peak_rss_bytes() - idle_rss_bytes
             <= MAX_BASE_RSS_BYTES + MAX_RSS_BYTES_PER_TASK * task_count)

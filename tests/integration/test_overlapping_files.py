@@ -59,6 +59,17 @@ def test_original_in_the_middle_of_a_divided_file_is_refused(tree):
     tree.check_duplicate(["in"], "in/a.dat", "in/b.dat")
 
 
+def test_half_hour_in_the_middle_of_a_week_is_refused_in_one_job_and_in_a_read(tree):
+    week = make_records(336 * 2500, seed=109)
+    paths = ["in/part.dat.gz", "in/week.dat"]
+    write_pair(tree, paths, [[week[333_333:335_833]], [week]])
+    tree.check_duplicate(["in"], *paths)
+    for index, path in enumerate(paths):
+        tree.submit(tree.create_job([path], f"out-{index}"), expected_status=0)
+    assert "held twice" in tree.cluster.run_command(
+        "read", tree.get_url("out-0"), tree.get_url("out-1"), expected_status=2).stderr
+
+
 @pytest.mark.parametrize("case", ["grown at its start", "grown at both ends",
                                   "in the middle of 20 times as much"])
 def test_outputs_of_a_file_and_of_its_copy_are_not_read_or_merged_together(tree, case):

@@ -98,7 +98,8 @@ def convert_input_list_to_release_1_0(job):
 
 def convert_input_list_to_release_1_1(job):
     path = f"{job.output}/{read_manifest(job)['input_list']}"
-    content = re.sub(rb',"(sketch|head_hashes|segment_hashes|tail_checksum)":"[^"]*"', b"",
+    content = re.sub(rb',"(sketch|(head|segment|window)_hashes|tail_checksum)":"[^"]*"'
+                     rb'|,"window_size_bits":\d+', b"",
                      job.storage.read_file(path))[:-20]
     assert b"sketch" not in content and content.endswith(b'"')
     job.storage.write_file(path, content + xxhash.xxh3_64_hexdigest(content).encode() + b'"\n}\n')

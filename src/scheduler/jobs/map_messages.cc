@@ -40,8 +40,10 @@ proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& 
     if (split.has_record_start_offset()) task.set_record_start_offset(split.record_start_offset());
   }
   const proto::JobRequest& request = job.request();
-  const double record_bytes = request.has_text_format() ? kTypicalLineBytes : request.record_size();
-  task.set_sketch_fraction(provenance::compute_sketch_fraction(job.input_bytes() / record_bytes));
+  const uint32_t record_bytes =
+      request.has_text_format() ? kTypicalLineBytes : request.record_size();
+  *task.mutable_sample_rates() = provenance::compute_sample_rates(job.input_bytes(), record_bytes,
+                                                                  job.packed_inputs().file_count());
   return task;
 }
 
