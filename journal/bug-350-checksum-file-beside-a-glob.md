@@ -25,16 +25,17 @@ S3 cannot list by suffix, so the search lists the directory:
 | All keys | A flat directory of 50,000 files a night has 18,000 pages after a year. They are read in succession, by each listing of each partition. |
 | Refuse a large directory | It refuses valid input that release 1.3 sorted. |
 | Skip numbered series with `start-after` | It misses `scans-2027-03-01.md5` among `scans-2027-03-01-*.dat`. |
-| **All keys, until 20,000 lack the glob's prefix** | Chosen. Beyond that, or if a policy forbids the listing, the former prefixes are listed too. |
+| All keys, until 20,000 lack the glob's prefix | Chosen at first, with a notice. Beyond that, a checksum file of another name was missed, and a cut file published. |
+| **All keys, once for each `sync`** | Chosen. Its other partitions list only their prefix, and reuse the checksum files that are no sidecars. If a policy forbids the listing, the former prefixes are listed. |
 
 ## What remains
 
-In such a large directory on S3, a checksum file of another name can be missed. A notice says so, and the manual requires it in `--input`; `--require-checksums` refuses the files without it. The directory above an input directory is not searched.
+Where a policy forbids the listing, a checksum file of another name can be missed; `--require-checksums` refuses the files without it. The directory above an input directory is not searched.
 
 ## Cost
 
-On S3, one request for a small directory instead of six, and up to 21 more for a large one. On POSIX the directory was read before.
+On S3, one request for a small directory instead of six, and one for each 1,000 names of a large one, in succession, with up to 20 bytes of memory for each name. A job lists its input about three times, so a flat directory of a million names adds 3,000 requests. On POSIX the directory was read before.
 
 ## Tests
 
-`test_checksum_files_apply_to_globs_and_named_files` and `test_checksum_file_applies_in_every_directory_that_a_glob_passes` had status 0 before. `test_glob_lists_only_the_keys_that_can_match` forbade the new listing. It now checks that no key below another subdirectory is listed, and `test_endless_or_forbidden_directory_is_searched_for_usual_checksum_files` bounds the pages.
+`test_checksum_files_apply_to_globs_and_named_files` and `test_checksum_file_applies_in_every_directory_that_a_glob_passes` had status 0 before. `test_glob_lists_only_the_keys_that_can_match` forbade the new listing. It now checks that no key below another subdirectory is listed, and `test_sync_searches_a_large_directory_once_for_all_partitions` bounds the listings. `test_checksum_file_of_any_name_is_found_among_many_other_names` replaces a test of the limit of 20,000.

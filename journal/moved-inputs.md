@@ -21,7 +21,16 @@ The rule is part of the source lookup, so a job's claim applies it to the files 
 | What does a former file hold? | Its content, as an alias does: bug 261 | Nothing. It is skipped while unchanged, and can still serve a rebuild. |
 | Another compression extension? | A declaration | None: the name shows the relation. The old URL must be absent, and its row loses its version, since a reverted object has its old ETag again. |
 
-One requirement remains. If a migration names both directories when a partition starts, and later moves and corrects one of its files without a declaration, that equals two depots from the start.
+## Recorded templates
+
+Two cases still had status 0. A night that was delivered only below a template that the command no longer named was never sorted. And a migration that named both directories when a partition started made them separate, so a file that then moved and was rewritten was sorted beside its old content. The settings now record the templates of each command that reaches the newest partition, and which were first named together.
+
+| Question | Options | Choice |
+|---|---|---|
+| Files below a former template | Sort them: a depot that has left for another dataset is then billed twice. | Pending as `unlisted`, until `--input` or `--forget-input` names it. Files are compared, not URLs, since a glob may have become its directory. A template that cannot be listed gives a notice, because a deleted bucket must stop no night. |
+| A template that is added later | Separate, as before: a new depot needs no declaration, but a migration looks the same. | Possibly a copy. A new depot that reuses names needs `separate-inputs` once. |
+
+Inputs without a placeholder and those of an `--input-list` are not recorded, since each night has others, and neither are more than 256 templates. For those, and for two directories that the dataset's first command names, a migration still equals two depots.
 
 ## Seeded sequences
 

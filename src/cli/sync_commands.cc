@@ -12,6 +12,7 @@
 #include "cli/common_options.h"
 #include "cli/dataset_commands.h"
 #include "sync/dataset_watch.h"
+#include "sync/input_templates.h"
 #include "sync/nightly_layout.h"
 #include "sync/path_template.h"
 #include "sync/sync_report.h"
@@ -73,6 +74,8 @@ void declare_sync_policies(OptionSet& set, CommandOptions& options) {
   set.add_strings(
       {"--forget-mount", "DIR", "Stop waiting for an input mount that is gone for good"},
       sync.forgotten_mounts);
+  set.add_strings({"--forget-input", "TEMPLATE", "Stop reporting the files of a former --input"},
+                  sync.forgotten_templates);
   declare_cluster_choice(set, options);
 }
 
@@ -91,6 +94,10 @@ Result<sync::SyncOptions> make_sync_options(const CommandOptions& options) {
   }
   for (std::string& path : sync.forgotten_mounts) {
     RS_ASSIGN_OR_RETURN(path, client::resolve_url_option("--forget-mount", path));
+  }
+  for (std::string& text : sync.forgotten_templates) {
+    RS_ASSIGN_OR_RETURN(const auto input, sync::PathTemplate::parse("--forget-input", text));
+    RS_ASSIGN_OR_RETURN(text, sync::resolve_template(input));
   }
   return sync;
 }

@@ -39,7 +39,7 @@ PendingFile make_omitted_file(const proto::BadFile& file) {
 
 bool is_ended_by_url(const PendingFile& pending) {
   return pending.reason() != PendingFile::VANISHED && pending.reason() != PendingFile::MISSED &&
-         pending.reason() != PendingFile::DUPLICATED &&
+         pending.reason() != PendingFile::DUPLICATED && pending.reason() != PendingFile::UNLISTED &&
          pending.reason() != PendingFile::UNREPAIRED && pending.reason() != PendingFile::DAMAGED;
 }
 

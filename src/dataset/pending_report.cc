@@ -41,6 +41,9 @@ std::pair<std::string_view, std::string_view> describe_reason(PendingFile::Reaso
     case PendingFile::AMBIGUOUS:
       return {"may be corrections of files with other URLs",
               "declare what they are, as `dataset files` says, and run `dataset sync`"};
+    case PendingFile::UNLISTED:
+      return {"are inputs that the command no longer names",
+              "name their template in `dataset sync --input`, or in `--forget-input`"};
     case PendingFile::UNREPAIRED:
       return {"were malformed, and other files have taken their names",
               "have their records sent again, and run `dataset acknowledge`"};

@@ -32,9 +32,9 @@ size_t count_common_bytes(std::string_view left, std::string_view right) {
 // Returns those in the input and those beside it, by URL.
 Result<std::vector<storage::FileInfo>> find_checksum_files(const proto::InputOptions& options,
                                                            InputSelection& selection,
-                                                           const std::stop_token& stop_token) {
+                                                           const ListingContext& context) {
   RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> files,
-                      search_checksum_files(options, selection, stop_token));
+                      search_checksum_files(options, selection, context));
   files.insert(files.end(), selection.checksum_files.begin(), selection.checksum_files.end());
   std::ranges::sort(files, {}, &storage::FileInfo::url);
   const auto has_same_url = [](const auto& left, const auto& right) {
@@ -317,9 +317,10 @@ std::span<const storage::FileInfo> take_batch(std::span<const storage::FileInfo>
 }  // namespace
 
 Status apply_checksum_files(const proto::JobRequest& request, InputSelection& selection,
-                            const std::stop_token& stop_token) {
+                            const ListingContext& context) {
+  const std::stop_token& stop_token = context.stop_token;
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
-                      find_checksum_files(request.input_options(), selection, stop_token));
+                      find_checksum_files(request.input_options(), selection, context));
   if (files.empty()) return {};
   absl::flat_hash_set<std::string_view> selected_urls;
   for (const storage::FileInfo& file : selection.checksum_files) selected_urls.insert(file.url);

@@ -12,6 +12,6 @@ namespace rangesort::input {
 // and is a bad file, as is a checksum file that is unreadable or invalid. Opens only checksum
 // files. Errors mean that the listing is incomplete.
 Status apply_checksum_files(const proto::JobRequest& request, InputSelection& selection,
-                            const std::stop_token& stop_token);
+                            const ListingContext& context);
 
 }  // namespace rangesort::input

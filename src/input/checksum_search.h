@@ -1,7 +1,8 @@
 // Finds the checksum files beside named files, and in the directories that a glob passes.
 #pragma once
 
-#include <stop_token>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -10,11 +11,21 @@
 
 namespace rangesort::input {
 
+struct FoundChecksumFile {
+  storage::FileInfo file;
+  bool is_sidecar = false;  // It is NAME.md5, and NAME exists.
+};
+
+// Lets the listings of one command search a large S3 directory once. Not thread-safe.
+struct ChecksumSearchCache {
+  // By directory: the checksum files that a listing of their subjects' prefix would not find.
+  std::map<std::string, std::vector<FoundChecksumFile>> files_by_url;
+};
+
 // Returns the checksum files in `selection.searched_directories`, except for NAME.md5 of a NAME
-// beside it that the input cannot select. Adds a notice for a directory of which the store has
-// listed only a part. The result may repeat `selection.checksum_files`.
+// beside it that the input cannot select. The result may repeat `selection.checksum_files`.
 Result<std::vector<storage::FileInfo>> search_checksum_files(const proto::InputOptions& options,
-                                                             InputSelection& selection,
-                                                             const std::stop_token& stop_token);
+                                                             const InputSelection& selection,
+                                                             const ListingContext& context);
 
 }  // namespace rangesort::input

@@ -275,7 +275,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
                                     const ListingContext& context) {
   InputSelection selection;
   RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
-  RS_RETURN_IF_ERROR(apply_checksum_files(request, selection, context.stop_token));
+  RS_RETURN_IF_ERROR(apply_checksum_files(request, selection, context));
   check_description_files(request, selection);
   RS_RETURN_IF_ERROR(check_uncovered_directories(*context.job, selection.files));
   refuse_possible_prefixes(selection);

@@ -22,6 +22,8 @@ using ExpansionResolver =
     std::function<Status(const proto::JobRequest& request, std::span<const std::string* const> urls,
                          std::span<UrlExpansion> expansions)>;
 
+struct ChecksumSearchCache;
+
 // What a listing uses besides its request.
 struct ListingContext {
   std::stop_token stop_token;
@@ -29,8 +31,9 @@ struct ListingContext {
   const proto::JobRecord* job = &proto::JobRecord::default_instance();
   const storage::ListingCacheGuard* cache_guard = nullptr;
   const proto::TextFormat* known_format = nullptr;  // See resolve_text_format.
-  FileFilter filter_files;                          // May be empty.
-  ExpansionResolver resolve_expansions;             // Likewise.
+  ChecksumSearchCache* search_cache = nullptr;
+  FileFilter filter_files;               // May be empty.
+  ExpansionResolver resolve_expansions;  // Likewise.
 };
 
 }  // namespace rangesort::input

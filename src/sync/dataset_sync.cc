@@ -14,6 +14,7 @@
 #include "storage/url.h"
 #include "sync/abandoned_sources.h"
 #include "sync/input_roots.h"
+#include "sync/input_templates.h"
 #include "sync/output_checks.h"
 #include "sync/partition_checks.h"
 #include "sync/path_template.h"
@@ -143,6 +144,7 @@ class DatasetSync {
     RS_ASSIGN_OR_RETURN(PartitionSelection selection, select_targets(options_, planned_snapshot_));
     for (const std::string& notice : selection.notices) console::print_notice(notice);
     targets_ = std::move(selection.targets);
+    current_templates_ = std::move(selection.current_templates);
     if (targets_.empty() && (!log_ || !options_.partition_globs.empty())) {
       return attach_reason(
           make_error(StatusCode::kInvalidArgument, "--input {} matches no {}partition",
@@ -178,15 +180,17 @@ class DatasetSync {
     const Result<InputComparison> comparison = compare_input(view, target, stop_.get_token());
     RS_RETURN_IF_ERROR(keep_outage(comparison.status()));
     if (comparison.ok() && comparison->is_own) return {};
-    if (comparison.ok()) target.unlisted_files = comparison->ambiguous_files;
+    std::vector<proto::PendingFile> ambiguous_files;
+    if (comparison.ok()) ambiguous_files = comparison->ambiguous_files;
+    std::ranges::copy(ambiguous_files, std::back_inserter(target.unlisted_files));
     const std::string message =
         fmt::format("partition={} was sorted from input={}, and input={} has none of its files",
                     target.name, partition->request().input_urls(0), target.request.input_urls(0));
     if (target.is_primary) {
       return make_error(StatusCode::kInvalidArgument, "{}; {}", message,
-                        target.unlisted_files.empty()
+                        ambiguous_files.empty()
                             ? "to add that input, pass the former too, with --input"
-                            : target.unlisted_files[0].message());
+                            : ambiguous_files[0].message());
     }
     console::print_notice(message + ", so it is left out");
     target.request.clear_input_urls();
@@ -195,8 +199,10 @@ class DatasetSync {
 
   Status record_settings() {
     RS_ASSIGN_OR_RETURN(const auto mounts, list_input_mounts(options_, targets_));
+    const std::string series = find_series(options_, planned_snapshot_);
     const auto update_settings = [&](proto::DatasetSettings settings) {
       apply_settings(options_, settings);
+      record_templates(series, current_templates_, settings);
       for (const proto::MountPoint& mount : mounts) {
         if (std::ranges::count(settings.input_mounts(), mount.path(), &proto::MountPoint::path) ==
             0) {
@@ -343,6 +349,7 @@ class DatasetSync {
   proto::DatasetSnapshot
       planned_snapshot_;  // With the command's settings, until they are recorded.
   std::vector<PartitionTarget> targets_;
+  std::vector<std::string> current_templates_;
   SyncResult result_;
 };
 
@@ -361,6 +368,11 @@ void apply_settings(const SyncOptions& options, proto::DatasetSettings& settings
                                        0;
                               }),
                mounts.end());
+  auto& inputs = *settings.mutable_input_templates();
+  const auto is_forgotten = [&](const proto::InputTemplate& input) {
+    return std::ranges::count(options.forgotten_templates, input.text()) > 0;
+  };
+  inputs.erase(std::remove_if(inputs.begin(), inputs.end(), is_forgotten), inputs.end());
 }
 
 Result<SyncResult> sync_dataset(const SyncOptions& options, const ClusterOptions& cluster_options,

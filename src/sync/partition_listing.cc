@@ -135,17 +135,18 @@ Result<proto::SourceFile> read_file(const proto::InputFile& file, const proto::J
 
 Result<PartitionListing> list_partition(const dataset::PartitionView& view,
                                         const proto::JobRequest& request, const FileCache& cache,
-                                        const std::stop_token& stop_token) {
+                                        const std::stop_token& stop_token,
+                                        input::ChecksumSearchCache* search_cache) {
   PartitionListing listing;
   if (request.input_urls().empty()) return listing;
   proto::JobRequest listed_request = request;
   listed_request.set_allow_empty(true);
   Status log_status;
   Result<input::InputListing> input = input::inspect_inputs(
-      listed_request, {.stop_token = stop_token, .filter_files = [&](auto& files) {
-                         return log_status =
-                                    remove_known_files(view, request, cache, files, listing);
-                       }});
+      listed_request,
+      {.stop_token = stop_token, .search_cache = search_cache, .filter_files = [&](auto& files) {
+         return log_status = remove_known_files(view, request, cache, files, listing);
+       }});
   RS_RETURN_IF_ERROR(log_status);  // The listing would make a damaged table a refusal.
   if (stop_token.stop_requested()) return make_stop_error();
   // Only an output without records would need the format that no file shows.

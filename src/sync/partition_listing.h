@@ -36,7 +36,8 @@ struct PartitionListing {
 // Opens no file that the log knows, as a source or as a pending file.
 Result<PartitionListing> list_partition(const dataset::PartitionView& view,
                                         const proto::JobRequest& request, const FileCache& cache,
-                                        const std::stop_token& stop_token);
+                                        const std::stop_token& stop_token,
+                                        input::ChecksumSearchCache* search_cache = nullptr);
 
 // Returns dataset::hash_url of each listed file, known or not.
 absl::flat_hash_set<uint64_t> hash_listed_urls(const PartitionListing& listing);

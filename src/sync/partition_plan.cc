@@ -65,6 +65,11 @@ class PartitionPlanner {
       return std::move(plan_);
     }
     RS_ASSIGN_OR_RETURN(remaining_entries_, find_remaining_entries(view_, request_, listing_));
+    if (target_.has_searched_former_inputs) {
+      std::erase_if(remaining_entries_, [](const PendingFile& entry) {
+        return entry.reason() == PendingFile::UNLISTED;
+      });
+    }
     if (is_first_) {
       plan_first_output();
     } else {
@@ -91,7 +96,8 @@ class PartitionPlanner {
     // The input of an expired partition is usually gone, and is listed only if the command finds
     // it.
     if (partition_.is_expired()) *request_.mutable_input_urls() = target_.request.input_urls();
-    RS_ASSIGN_OR_RETURN(listing_, list_partition(view_, request_, cache_, stop_token_));
+    RS_ASSIGN_OR_RETURN(
+        listing_, list_partition(view_, request_, cache_, stop_token_, target_.search_cache.get()));
     if (listing_.input.format.has_text_format()) {
       proto::set_record_format(listing_.input.format, plan_.options);
       proto::set_record_format(listing_.input.format, request_);

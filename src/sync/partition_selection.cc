@@ -6,10 +6,12 @@
 
 #include "client/input_paths.h"
 #include "dataset/name_patterns.h"
+#include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "input/file_names.h"
 #include "input/input_listing.h"
 #include "storage/url.h"
+#include "sync/input_templates.h"
 #include "sync/path_template.h"
 
 namespace rangesort::sync {
@@ -44,7 +46,10 @@ class TargetSelector {
     assign_primary();
     for (Candidate& candidate : candidates_) RS_RETURN_IF_ERROR(complete_target(candidate));
     find_foreign_inputs();
+    const bool has_searched_former_inputs = search_former_inputs();
     for (Candidate& candidate : candidates_) {
+      candidate.target.has_searched_former_inputs = has_searched_former_inputs;
+      candidate.target.search_cache = search_cache_;
       selection_.targets.push_back(std::move(candidate.target));
     }
     return std::move(selection_);
@@ -65,6 +70,7 @@ class TargetSelector {
       candidates_.push_back({.key = *key, .partition = &partition, .target = {partition.name()}});
       if (partition.precedes_start()) continue;
       if (first_key_.empty() || *key < first_key_) first_key_ = *key;
+      if (!partition.tables().empty()) last_sorted_key_ = std::max(last_sorted_key_, *key);
     }
     for (const std::string& name : snapshot_.settings().first_nights()) {
       const std::optional<std::string> key = find_partition_key(options_, name);
@@ -80,14 +86,18 @@ class TargetSelector {
     if (first_key_.empty()) first_key_ = night_key_;
   }
 
-  // Calls `add_text` for each candidate that `text` has a path for.
-  Status visit_matches(const PathTemplate& input,
-                       const std::function<void(Candidate&, const std::string&)>& add_text) {
+  Result<PathTemplate::Matches> find_matches(const PathTemplate& input) const {
     proto::InputOptions input_options;
     RS_ASSIGN_OR_RETURN(const auto patterns,
                         resolve_patterns("--exclude", options_.job.exclude_patterns));
     input_options.mutable_exclude_patterns()->Add(patterns.begin(), patterns.end());
-    RS_ASSIGN_OR_RETURN(PathTemplate::Matches matches, input.find_matches(input_options));
+    return input.find_matches(input_options);
+  }
+
+  // Calls `add_text` for each candidate that `text` has a path for.
+  Status visit_matches(const PathTemplate& input,
+                       const std::function<void(Candidate&, const std::string&)>& add_text) {
+    RS_ASSIGN_OR_RETURN(PathTemplate::Matches matches, find_matches(input));
     if (options_.night) {
       RS_ASSIGN_OR_RETURN(const std::string text, input.format_path(night_key_));
       matches[night_key_].insert(text);
@@ -115,6 +125,7 @@ class TargetSelector {
         continue;
       }
       input_templates_.push_back(input);
+      RS_ASSIGN_OR_RETURN(resolved_templates_.emplace_back(), resolve_template(input));
       RS_RETURN_IF_ERROR(visit_matches(input, [](Candidate& candidate, const std::string& path) {
         candidate.input_texts.push_back(path);
       }));
@@ -178,17 +189,18 @@ class TargetSelector {
     return true;
   }
 
-  Result<bool> has_files(Candidate candidate) {
-    RS_RETURN_IF_ERROR(complete_target(candidate));
-    bool has_file = false;
+  Result<std::set<std::string>> list_file_urls(const proto::JobRequest& request) {
+    std::set<std::string> urls;
     const auto take_files = [&](std::vector<proto::InputFile>& files) {
-      has_file = !files.empty();
+      for (const proto::InputFile& file : files) urls.insert(file.url());
       files.clear();
       return Status();
     };
-    RS_RETURN_IF_ERROR(keep_outage(
-        input::inspect_inputs(candidate.target.request, {.filter_files = take_files}).status()));
-    return has_file;
+    RS_RETURN_IF_ERROR(
+        keep_outage(input::inspect_inputs(
+                        request, {.search_cache = search_cache_.get(), .filter_files = take_files})
+                        .status()));
+    return urls;
   }
 
   // Another system may have billed the dates before the first partition, or the dataset's first
@@ -201,7 +213,10 @@ class TargetSelector {
       if (!candidate.target.precedes_start) continue;
       bool is_kept = candidate.partition != nullptr;
       if (!is_kept && !has_nearest && !candidate.target.is_preparation) {
-        RS_ASSIGN_OR_RETURN(is_kept, has_files(candidate));
+        Candidate listed = candidate;
+        RS_RETURN_IF_ERROR(complete_target(listed));
+        RS_ASSIGN_OR_RETURN(const auto urls, list_file_urls(listed.target.request));
+        is_kept = !urls.empty();
       }
       has_nearest |= is_kept;
       if (!is_kept) dropped_names.push_back(std::exchange(candidate.target.name, ""));
@@ -243,7 +258,9 @@ class TargetSelector {
                      ? candidate.key == night_key_
                      : !candidate.target.is_preparation && !candidate.target.precedes_start;
         });
-    if (primary != candidates_.rend()) primary->target.is_primary = true;
+    if (primary == candidates_.rend()) return;
+    primary->target.is_primary = true;
+    if (primary->key >= last_sorted_key_) selection_.current_templates = resolved_templates_;
   }
 
   Status complete_target(Candidate& candidate) {
@@ -293,13 +310,86 @@ class TargetSelector {
     target.named_input_urls.insert(target.request.input_urls().begin(),
                                    target.request.input_urls().end());
     if (options_.job.input_urls.size() < 2 && options_.job.input_list_file.empty()) return {};
-    for (const PathTemplate& input : input_templates_) {
-      const Result<std::string> text = input.format_path(key);
+    const std::vector<bool> is_added =
+        find_added_templates(snapshot_.settings(), series_, resolved_templates_);
+    for (size_t index = 0; index < input_templates_.size(); ++index) {
+      const Result<std::string> text = input_templates_[index].format_path(key);
       if (!text.ok()) continue;
       RS_ASSIGN_OR_RETURN(std::string url, client::resolve_url_option("--input", *text));
-      target.named_input_urls.insert(std::move(url));
+      if (is_added[index]) {
+        target.named_input_urls.erase(url);
+      } else {
+        target.named_input_urls.insert(std::move(url));
+      }
     }
     return {};
+  }
+
+  // Returns false if one cannot be listed. It may be gone for good, so that stops no partition.
+  bool search_former_inputs() {
+    bool is_complete = true;
+    for (const std::string& text :
+         list_former_templates(snapshot_.settings(), series_, resolved_templates_)) {
+      const Status status = add_unlisted_inputs(text);
+      if (status.ok()) continue;
+      is_complete = false;
+      selection_.notices.push_back(
+          fmt::format("the former input={} cannot be listed; --forget-input ends that search: {}",
+                      text, get_message(status)));
+    }
+    std::ranges::stable_sort(candidates_, {}, &Candidate::key);
+    return is_complete;
+  }
+
+  // Sorting them could bill a depot that has left for another dataset, so they are only pending.
+  Status add_unlisted_inputs(const std::string& template_text) {
+    RS_ASSIGN_OR_RETURN(const auto input, PathTemplate::parse("--input", template_text));
+    RS_ASSIGN_OR_RETURN(const PathTemplate::Matches matches, find_matches(input));
+    for (const auto& [key, texts] : matches) {
+      Candidate absent{.key = key};
+      const auto selected = std::ranges::find(candidates_, key, &Candidate::key);
+      Candidate& candidate = selected == candidates_.end() ? absent : *selected;
+      if (&candidate == &absent) {
+        // Any other with a known key has been left out.
+        RS_ASSIGN_OR_RETURN(const bool is_kept, is_selected(absent));
+        if (!is_kept || indexes_by_key_.contains(key)) continue;
+        RS_RETURN_IF_ERROR(complete_target(absent));
+      }
+      PartitionTarget& target = candidate.target;
+      if (target.is_preparation || target.precedes_start ||
+          (candidate.partition != nullptr && candidate.partition->is_expired())) {
+        continue;
+      }
+      for (const std::string& text : texts) {
+        RS_ASSIGN_OR_RETURN(const std::string url, client::resolve_url_option("--input", text));
+        RS_ASSIGN_OR_RETURN(const bool has_files, has_unlisted_files(candidate, url));
+        if (!has_files) continue;
+        target.unlisted_files.push_back(dataset::make_pending_url(
+            url, proto::PendingFile::UNLISTED, "an earlier command had --input " + template_text));
+      }
+      if (!absent.target.unlisted_files.empty()) candidates_.push_back(std::move(absent));
+    }
+    return {};
+  }
+
+  // Returns whether the input `url` has a file that is in no input of the candidate.
+  Result<bool> has_unlisted_files(const Candidate& candidate, const std::string& url) {
+    proto::JobRequest request = candidate.target.request;
+    if (candidate.partition != nullptr) {
+      for (const std::string& recorded_url : candidate.partition->request().input_urls()) {
+        if (std::ranges::count(request.input_urls(), recorded_url) == 0) {
+          request.add_input_urls(recorded_url);
+        }
+      }
+    }
+    if (std::ranges::count(request.input_urls(), url) > 0) return false;
+    proto::JobRequest former_request = request;
+    former_request.clear_input_urls();
+    former_request.add_input_urls(url);
+    RS_ASSIGN_OR_RETURN(const auto former_urls, list_file_urls(former_request));
+    if (former_urls.empty() || request.input_urls().empty()) return !former_urls.empty();
+    RS_ASSIGN_OR_RETURN(const auto listed_urls, list_file_urls(request));
+    return !std::ranges::includes(listed_urls, former_urls);
   }
 
   // An input URL that several partitions have belongs to the primary one, or else to the newest.
@@ -331,9 +421,13 @@ class TargetSelector {
   std::vector<Candidate> candidates_;
   std::map<std::string, size_t> indexes_by_key_;  // Until the candidates are sorted.
   std::vector<PathTemplate> input_templates_;
+  std::vector<std::string> resolved_templates_;  // Of input_templates_.
+  const std::shared_ptr<input::ChecksumSearchCache> search_cache_ =
+      std::make_shared<input::ChecksumSearchCache>();
   std::vector<std::string> undated_texts_;
   std::string undated_list_file_;
   std::string first_key_;
+  std::string last_sorted_key_;
   std::string night_key_;
   PartitionSelection selection_;
 };

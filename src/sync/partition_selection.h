@@ -1,12 +1,14 @@
 // Finds the partitions that a command covers, in the log and in the input.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "input/checksum_search.h"
 #include "proto/dataset.pb.h"
 #include "sync/sync_options.h"
 
@@ -18,10 +20,13 @@ struct PartitionTarget {
   bool has_own_sources = false;
   // The command's options, and those of its input URLs that are this partition's.
   proto::JobRequest request;
-  // Unless it has files already: those URLs, and the absent ones that the templates give it.
+  // Unless it has files already: those URLs, and the absent ones that the templates give it, less
+  // those of find_added_templates.
   std::set<std::string> named_input_urls;
   // Pending entries for a directory that the command has left out of `request`.
   std::vector<proto::PendingFile> unlisted_files;
+  bool has_searched_former_inputs = false;  // Its only UNLISTED entries are among those.
+  std::shared_ptr<input::ChecksumSearchCache> search_cache;  // Of the command. May be null.
   // Recorded input URLs that now belong to a newer partition.
   std::vector<std::string> foreign_input_urls;
   std::vector<std::string> ended_exclusions;  // Canonical patterns.
@@ -39,11 +44,13 @@ struct PartitionTarget {
 
 struct PartitionSelection {
   std::vector<PartitionTarget> targets;  // In order of their keys.
+  // The command's resolved templates, unless it is limited to earlier partitions, as a repair is.
+  std::vector<std::string> current_templates;
   std::vector<std::string> notices;
 };
 
 // Lists the directories that the templates lead to, and the files of those before the first
-// partition.
+// partition and of former templates.
 Result<PartitionSelection> select_targets(const SyncOptions& options,
                                           const proto::DatasetSnapshot& snapshot);
 

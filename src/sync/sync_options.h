@@ -34,6 +34,7 @@ struct SyncOptions {
   std::vector<std::string> rebuilt_partitions;
   std::vector<std::string> ended_exclusions;
   std::vector<std::string> forgotten_mounts;
+  std::vector<std::string> forgotten_templates;  // Results of resolve_template.
   bool replaces_changed_files = false;
   std::optional<proto::IdentityScope> identity_scope;
   std::optional<proto::CorrectionMethod> correction_method;

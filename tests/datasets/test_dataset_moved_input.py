@@ -255,6 +255,84 @@ def test_depots_that_are_named_from_the_start_need_no_declaration(former, migrat
     assert former.check_records(parts + later_parts) == ""
 
 
+@pytest.mark.all_storages
+@pytest.mark.parametrize("subcommand", ["move-input", "separate-inputs"])
+def test_directory_that_is_added_later_is_no_depot_without_a_declaration(former, migrated,
+                                                                         subcommand):
+    """The second night starts with both directories, and its file then moves and is corrected."""
+    [first] = sort_files(former, f"{FIRST}/a.dat")
+    old = former.deliver_file(f"{SECOND}/a.dat")
+    other = migrated.deliver_file(f"{SECOND}/b.dat")
+    former.run_sync(*get_input_option(migrated))
+    former.delete_file(f"{SECOND}/a.dat")
+    new = migrated.deliver_file(f"{SECOND}/a.dat")
+    result = former.run_sync(*get_input_option(migrated), expected_status=4)
+    assert "ambiguous" in former.check_records([first, old, other])
+    run_printed_command(former, result, subcommand)
+    former.run_sync(*get_input_option(migrated))
+    assert former.check_records([first, other, new] if subcommand == "move-input" else
+                                [first, old, other, new]) == ""
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize("has_other_file", [False, True])
+def test_night_in_a_directory_that_is_no_longer_named_is_pending_until_it_is_named(
+        former, migrated, is_declared, has_other_file):
+    parts = sort_files(former, f"{FIRST}/a.dat")
+    migrated.deliver_file(f"{FIRST}/a.dat", parts[0])
+    if is_declared:
+        former.declare_move(migrated)
+    migrated.run_sync()
+    lagging = former.deliver_file(f"{SECOND}/a.dat")
+    if has_other_file:
+        parts.append(migrated.deliver_file(f"{SECOND}/b.dat"))
+    for _ in range(2):
+        assert "--forget-input" in migrated.run_sync(expected_status=4).stderr
+        assert former.list_pending_urls() == [former.get_file_url(SECOND)]
+        assert "unlisted" in former.check_records(parts)
+    migrated.run_sync(*get_input_option(former))
+    migrated.run_sync()
+    assert former.check_records([*parts, lagging]) == ""
+
+
+@pytest.mark.parametrize("remedy", ["move", "forget", "acknowledge"])
+def test_entry_of_a_former_directory_ends(former, migrated, remedy):
+    parts = sort_files(former, f"{FIRST}/a.dat")
+    lagging = former.deliver_file(f"{SECOND}/a.dat")
+    parts.append(migrated.deliver_file(f"{SECOND}/b.dat"))
+    migrated.run_sync(expected_status=4)
+    if remedy == "move":
+        former.delete_file(f"{SECOND}/a.dat")
+        parts.append(migrated.deliver_file(f"{SECOND}/a.dat", lagging))
+    elif remedy == "forget":
+        migrated.run_sync("--forget-input", former.get_file_url("{partition}"))
+    else:
+        former.run_command("acknowledge", "--file", former.get_file_url(SECOND))
+    migrated.run_sync()
+    assert former.check_records(parts) == ""
+
+
+def test_nightly_command_reports_its_former_directory(former, migrated):
+    parts = [former.deliver_file(f"{FIRST}/a.dat")]
+    former.run_nightly(FIRST)
+    former.deliver_file(f"{SECOND}/a.dat")
+    parts.append(migrated.deliver_file(f"{DAYS[2]}/a.dat"))
+    migrated.run_nightly(DAYS[2], expected_status=4)
+    assert former.list_pending_urls() == [former.get_file_url(SECOND)]
+    former.run_command("expire", "--partition", SECOND)
+    migrated.run_nightly(DAYS[2])
+    assert former.check_records(parts) == ""
+
+
+def test_former_glob_whose_files_the_command_lists_is_not_reported(former):
+    parts = [former.deliver_file(f"{FIRST}/a.dat")]
+    former.cluster.run_command(*(argument + "/*.dat" if str(argument).endswith("{partition}")
+                                 else argument for argument in former.get_sync_arguments()))
+    parts += sort_files(former, f"{SECOND}/a.dat")
+    assert former.check_records(parts) == ""
+
+
 @pytest.mark.parametrize("is_corrected", [False, True])
 def test_two_depots_with_equal_names_move_together(cluster, former, is_corrected):
     def sync_depots(parent, contents, expected_status=0):

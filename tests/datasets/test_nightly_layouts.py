@@ -117,6 +117,8 @@ def test_late_file_is_sorted_although_another_input_is_archived_or_newer(cluster
                            *(urls if option == "--input" else [cluster.directory / f"{day}.txt"]))
 
     nights.sort_new_files(f"{DAY}/a.dat")
+    if option == "--input":  # Added templates may be new paths of the first.
+        nights.run_command("separate-inputs", "--input", *map(nights.get_file_url, ("", "a", "b")))
     for day in DAYS[1:3]:
         nights.add_files(f"{day}/a.dat", f"a/{day}/a.dat", f"b/{day}/a.dat")
         sort_day(day)

@@ -11,11 +11,15 @@ import pytest
 from support.checker import check_output
 from support.gated_job import GatedJob
 from support.checksum_files import write_checksum_file
+from support.datasets import Dataset
 from support.inputs import InputTree, read_input_list
 from support.namespace import Namespace
+from support.nights import DAYS
 from support.s3_proxy import Reply, S3Proxy, make_error_action
 
 JOB_ID = "0123456789abcdef"
+FLAT_LISTING_PATTERN = r"^GET .*prefix=flat%2F[&\n]"
+OTHER_PAGE_COUNT = 22
 only_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 
@@ -265,25 +269,62 @@ def test_glob_lists_only_the_subdirectories_that_can_match(cluster, proxy, glob)
 
 
 @only_s3
-@pytest.mark.parametrize("is_forbidden", [False, True])
-def test_endless_or_forbidden_directory_is_searched_for_usual_checksum_files(
-        cluster, proxy, is_forbidden):
-    page_indexes = itertools.count()
-
-    def list_other_keys(request):
-        index = next(page_indexes)
-        keys = "".join(f"<Contents><Key>flat/old-{index:06}-{key:03}.dat</Key><Size>100</Size>"
-                       "<ETag>1</ETag></Contents>" for key in range(1000))
-        request.send_reply(Reply(200, (
-            f"<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>{index}"
-            f"</NextContinuationToken>{keys}</ListBucketResult>").encode()))
-
-    action = make_error_action(403, "AccessDenied") if is_forbidden else list_other_keys
-    rule = proxy.add_rule(r"^GET .*prefix=flat%2F[&\n]", itertools.repeat(action))
+def test_forbidden_directory_is_searched_for_usual_checksum_files(cluster, proxy):
+    rule = proxy.add_rule(FLAT_LISTING_PATTERN,
+                          itertools.repeat(make_error_action(403, "AccessDenied")))
     cluster.start(1)
     tree = InputTree(cluster)
     tree.write_files("flat/scans-a.dat")
     write_checksum_file(tree.storage, "flat/SHA256SUMS", "scans-a.dat")
     tree.sort(["flat/scans-*.dat"], "output", ["flat/scans-a.dat"], ["--require-checksums"])
-    assert 0 < rule.match_count <= 3 * 21
-    assert ("name any other in --input" in tree.last_result.stderr) != is_forbidden
+    assert 0 < rule.match_count <= 3
+
+
+def add_other_keys(proxy):
+    """Puts OTHER_PAGE_COUNT pages of other names before the real keys of `flat/`."""
+    def list_page(request):
+        token = re.search(r"continuation-token=page-(\d+)", request.path)
+        index = int(token[1]) if token else 0
+        if index == OTHER_PAGE_COUNT:
+            return request.send_reply(real_replies[-1])
+        if index == 0:
+            real_replies.append(request.fetch_reply())
+        keys = "".join(f"<Contents><Key>flat/old-{index:06}-{key:03}.dat</Key><Size>100</Size>"
+                       "<ETag>1</ETag></Contents>" for key in range(1000))
+        request.send_reply(Reply(200, (
+            "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>"
+            f"page-{index + 1}</NextContinuationToken>{keys}</ListBucketResult>").encode()))
+
+    real_replies = []
+    proxy.add_rule(FLAT_LISTING_PATTERN, itertools.repeat(list_page))
+    return real_replies
+
+
+@only_s3
+def test_checksum_file_of_any_name_is_found_among_many_other_names(cluster, proxy):
+    add_other_keys(proxy)
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("flat/scans-a.dat")
+    write_checksum_file(tree.storage, "flat/upload.sha256", "scans-a.dat")
+    tree.sort(["flat/scans-*.dat"], "output", ["flat/scans-a.dat"], ["--require-checksums"])
+    tree.write_records("flat/scans-a.dat", tree.records["flat/scans-a.dat"][:-1])
+    result = tree.submit(tree.create_job(["flat/scans-*.dat"], "cut"), expected_status=1)
+    assert "sha256" in json.loads(result.stdout)["error"]["message"]
+
+
+@only_s3
+def test_sync_searches_a_large_directory_once_for_all_partitions(cluster, proxy):
+    listings = add_other_keys(proxy)
+    dataset = Dataset(cluster, input_directory="flat")
+    names = [f"scans-{day}-a.dat" for day in DAYS[:3]]
+    for name in names:
+        dataset.deliver_file(name)
+    write_checksum_file(cluster.storage, "flat/upload.sha256", *names[:2])
+    write_checksum_file(cluster.storage, f"flat/{names[2]}.sha256", names[2])
+    result = cluster.run_command(
+        "dataset", "sync", "--input", dataset.get_file_url("scans-{date}-*.dat"), "--output",
+        dataset.url, "--key", "0:8", "--require-checksums", "--dry-run", "--json")
+    assert [(partition["action"], partition["file_count"])
+            for partition in json.loads(result.stdout)["partitions"]] == [("sort", 1)] * 3
+    assert len(listings) <= 2  # One may look for the partitions.
