@@ -25,6 +25,20 @@ uint64_t compute_block_checksum(const proto::SourceColumnFile& column, uint64_t 
   return sort::hash_with_context(array, {column.seed(), first_record_index});
 }
 
+// Removes the block of the records from `begin` to `end` from `blocks`, and returns its array.
+Result<std::span<std::byte>> take_block(const proto::SourceColumnFile& column, uint64_t begin,
+                                        uint64_t end, std::span<std::byte>& blocks) {
+  const std::span<std::byte> array = take_prefix(
+      blocks, columnar::get_array_bytes(end - begin, get_index_bit_count(column.source_count())));
+  const uint64_t checksum = compute_block_checksum(column, begin, array);
+  if (std::memcmp(take_prefix(blocks, kChecksumBytes).data(), &checksum, kChecksumBytes) == 0) {
+    return array;
+  }
+  return make_path_error(StatusCode::kDataLoss, column.url(),
+                         "file={}: the source indexes from record_index={} are corrupt",
+                         column.url(), begin);
+}
+
 Status check_indexes(const proto::SourceColumnFile& column, std::span<const uint32_t> indexes) {
   uint32_t max_index = 0;
   for (const uint32_t index : indexes) max_index = std::max(max_index, index);
@@ -154,13 +168,7 @@ Status read_source_indexes(const proto::SourceColumnFile& column, uint64_t first
   const uint64_t mask = (uint64_t{1} << bit_count) - 1;
   for (uint64_t begin = block_begin; begin < block_end; begin += kSourceBlockRecordCount) {
     const uint64_t end = std::min(begin + kSourceBlockRecordCount, block_end);
-    const auto bytes = take_prefix(blocks, columnar::get_array_bytes(end - begin, bit_count));
-    const uint64_t checksum = compute_block_checksum(column, begin, bytes);
-    if (std::memcmp(take_prefix(blocks, kChecksumBytes).data(), &checksum, kChecksumBytes) != 0) {
-      return make_path_error(StatusCode::kDataLoss, column.url(),
-                             "file={}: the source indexes from record_index={} are corrupt",
-                             column.url(), begin);
-    }
+    RS_ASSIGN_OR_RETURN(const std::span<std::byte> bytes, take_block(column, begin, end, blocks));
     const columnar::BitArray array = {bytes.data(), bit_count};
     for (uint64_t index = std::max(begin, first_record_index); index < std::min(end, end_index);
          ++index) {
@@ -185,11 +193,22 @@ Result<std::span<const uint32_t>> SourceColumnCursor::read_indexes(size_t max_co
   return indexes;
 }
 
-Status verify_source_column(const proto::SourceColumnFile& column) {
-  SourceColumnCursor cursor(column, 0);
-  for (uint64_t count = 0; count < column.record_count();) {
-    RS_ASSIGN_OR_RETURN(const std::span<const uint32_t> indexes, cursor.read_indexes(SIZE_MAX));
-    count += indexes.size();
+Status verify_source_column(const proto::SourceColumnFile& column, std::span<std::byte> buffer) {
+  const auto get_bytes = [&](uint64_t record_count) {
+    return get_source_column_bytes(record_count, column.source_count());
+  };
+  const uint64_t block_bytes = get_bytes(kSourceBlockRecordCount);
+  std::span<std::byte> blocks;
+  for (uint64_t begin = 0; begin < column.record_count(); begin += kSourceBlockRecordCount) {
+    if (blocks.empty()) {
+      const uint64_t unread_bytes = get_bytes(column.record_count() - begin);
+      blocks = buffer.first(
+          unread_bytes <= buffer.size() ? unread_bytes : buffer.size() / block_bytes * block_bytes);
+      RS_CHECK(!blocks.empty());
+      RS_RETURN_IF_ERROR(read_column_bytes(column, get_bytes(begin), blocks));
+    }
+    const uint64_t end = std::min(begin + kSourceBlockRecordCount, column.record_count());
+    RS_RETURN_IF_ERROR(take_block(column, begin, end, blocks).status());
   }
   return {};
 }

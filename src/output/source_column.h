@@ -89,7 +89,8 @@ class SourceColumnCursor {
   std::span<const uint32_t> unread_indexes_;
 };
 
-// Reads and checks all blocks.
-Status verify_source_column(const proto::SourceColumnFile& column);
+// Compares the size and the checksums of all blocks, with one request for each fill of `buffer`.
+// Requires: `buffer` holds the file, or at least one block.
+Status verify_source_column(const proto::SourceColumnFile& column, std::span<std::byte> buffer);
 
 }  // namespace rangesort::output

@@ -7,6 +7,7 @@
 #include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/memory_layout.h"
+#include "base/parallel.h"
 #include "base/s3_limits.h"
 #include "base/zstd_limits.h"
 #include "fetch/fetch_protocol.h"
@@ -354,7 +355,15 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RangeMerger merger(task, job, resources, context, *writer, column ? &*column : nullptr);
   RS_RETURN_IF_ERROR(merger.write_windows(result.attempt().index()));
   context.set_activity(Activity::kOutputWrite);
-  RS_RETURN_IF_ERROR(attach_failure_cause(writer->finish(), ErrorSource::kOutput));
+  proto::SourceColumnFile column_file;
+  const auto finish_file = [&](size_t index, size_t) -> Status {
+    if (index == 0) return writer->finish();
+    RS_ASSIGN_OR_RETURN(column_file, column->finish());
+    column_file.set_checksum(merger.get_checker().get_state().source_checksum);
+    return {};
+  };
+  RS_RETURN_IF_ERROR(
+      attach_failure_cause(run_in_parallel(column ? 2 : 1, 2, finish_file), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       *result.mutable_range_file(),
       attach_failure_cause(merger.get_checker().describe_file(*storage, url, task.range_count()),
@@ -365,11 +374,7 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   if (const std::optional<uint64_t> checksum = writer->get_stored_checksum(file.block_digest())) {
     file.set_stored_checksum(*checksum);
   }
-  if (column) {
-    RS_ASSIGN_OR_RETURN(*file.mutable_sources(),
-                        attach_failure_cause(column->finish(), ErrorSource::kOutput));
-    file.mutable_sources()->set_checksum(merger.get_checker().get_state().source_checksum);
-  }
+  if (column) *file.mutable_sources() = std::move(column_file);
   if (job.source_count > 0) file.mutable_sources()->set_source_count(job.source_count);
   return inject_fault("reduce.done", url);
 }

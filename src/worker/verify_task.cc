@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/aligned_buffer.h"
 #include "base/fault_injection.h"
+#include "base/parallel.h"
 #include "base/sizes.h"
 #include "input/input_errors.h"
 #include "output/checksum_staging.h"
@@ -98,11 +100,9 @@ Status verify_records(const proto::VerifyTask& task, proto::InputFile file, uint
                          expected.checksum(), expected.block_digest());
 }
 
-// Reads the file at its present version, which the commit compares afterwards.
-Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
-                   std::span<std::byte> buffer, TaskContext& context) {
+Status verify_range_file(storage::Storage& storage, const proto::VerifyTask& task,
+                         std::span<std::byte> buffer, TaskContext& context) {
   const proto::RangeFile& expected = task.file();
-  RS_RETURN_IF_ERROR(inject_fault("verify.start", expected.url()));
   const uint32_t record_size = task.format().record_size();
   const uint64_t content_bytes = proto::get_record_bytes(expected, record_size);
   const uint64_t stored_bytes =
@@ -118,14 +118,24 @@ Status verify_file(storage::Storage& storage, const proto::VerifyTask& task,
       expected.has_stored_checksum()
           ? verify_stored_bytes(storage, file, expected, block_bytes, buffer, context)
           : verify_records(task, file, block_bytes, buffer, context));
-  if (proto::SourceColumnFile column = expected.sources(); !column.url().empty()) {
-    RS_ASSIGN_OR_RETURN(const proto::InputFile stored, pin_accepted_file(column.url()));
-    column.set_version(stored.version());
-    RS_RETURN_IF_ERROR(output::verify_source_column(column));
-  }
   if (!expected.has_block_checksums_url()) return {};
   return output::verify_staged_checksums(storage, expected,
                                          output::get_checksum_bytes(expected, record_size));
+}
+
+// Reads the files at their present versions, which the commit compares afterwards.
+Status verify_files(storage::Storage& storage, const proto::VerifyTask& task,
+                    std::span<std::byte> buffer, TaskContext& context) {
+  RS_RETURN_IF_ERROR(inject_fault("verify.start", task.file().url()));
+  proto::SourceColumnFile column = task.file().sources();
+  if (column.url().empty()) return verify_range_file(storage, task, buffer, context);
+  column.clear_version();
+  const std::span<std::byte> column_buffer =
+      take_prefix(buffer, round_up(buffer.size() / 16, kPageBytes));
+  return run_in_parallel(2, 2, [&](size_t index, size_t) {
+    return index == 0 ? verify_range_file(storage, task, buffer, context)
+                      : output::verify_source_column(column, column_buffer);
+  });
 }
 
 // MinIO answers a GET of a corrupt object as in an outage, so only other requests show the
@@ -154,7 +164,7 @@ Status execute_verify_task(const proto::VerifyTask& task, TaskArena& arena, Task
                       arena.acquire_memory(context.get_memory().memory_bytes,
                                            TaskArena::Priority::kHigh, context.get_stop_token()));
   context.set_activity(Activity::kInputRead);
-  Status status = verify_file(*storage, task, lease->get_span(), context);
+  Status status = verify_files(*storage, task, lease->get_span(), context);
   if (status.ok() || !is_damage(*storage, url, status)) {
     return attach_failure_cause(std::move(status), ErrorSource::kOutput);
   }
