@@ -89,6 +89,22 @@ groups:
         annotations:
           summary: "{{ $value }} partitions of {{ $labels.dataset }} lack files. See `rangesort dataset status`."
 
+      # Unlike the rule above, this also covers files that a slow or blocked job is sorting.
+      - alert: RangesortFilesPending
+        expr: rangesort_dataset_pending_files > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.dataset }} has lacked files for 30 minutes. See `rangesort dataset status`."
+
+      - alert: RangesortDatasetStale
+        expr: >-
+          time() - (rangesort_dataset_version_timestamp_seconds > 0)
+          > rangesort_dataset_expected_interval_seconds + 2 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.dataset }} gets no new version. Check that `dataset sync` runs."
+
       # Two hours allow for the change to daylight saving time, and for a longer job.
       - alert: RangesortPartitionOverdue
         expr: >-

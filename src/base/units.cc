@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <optional>
 
 namespace rangesort {
@@ -136,6 +137,13 @@ std::string format_timestamp(int64_t unix_ms) {
                           absl::UTCTimeZone());
 }
 
-int64_t get_unix_ms() { return absl::ToUnixMillis(absl::Now()); }
+int64_t get_unix_ms() {
+  // Lets a test advance the clock: a static program ignores the preloaded library of faketime.
+  static const int64_t offset_ms = [] {
+    const char* const text = std::getenv("RANGESORT_CLOCK_OFFSET");
+    return text == nullptr ? 0 : parse_duration(text).value_or(std::chrono::milliseconds()).count();
+  }();
+  return absl::ToUnixMillis(absl::Now()) + offset_ms;
+}
 
 }  // namespace rangesort

@@ -10,6 +10,7 @@
 #include "client/output_urls.h"
 #include "console/progress_display.h"
 #include "storage/url.h"
+#include "sync/output_checks.h"
 #include "tools/dataset_verifier.h"
 
 namespace rangesort::cli {
@@ -152,6 +153,23 @@ void print_verify_table(const tools::VerifyOptions& options, const tools::Verify
                        : sort::format_crc_sum(report.crc_sum)}});
 }
 
+// Lets `dataset status`, the readers and the status page report the damage until it is repaired.
+void record_damage(const dataset::OutputSelection& dataset,
+                   const std::vector<std::string>& problems) {
+  sync::OutputCheckOptions options{.is_suspect_range = [&](const std::string& url) {
+    return std::ranges::any_of(problems, [&](const std::string& problem) {
+      return problem.find(url) != std::string::npos;
+    });
+  }};
+  for (const proto::Partition* partition : dataset.list_partitions()) {
+    options.partition_names.insert(partition->name());
+  }
+  dataset::Log log = dataset.get_log();
+  if (const Status status = sync::check_outputs(log, options, {}).status(); !status.ok()) {
+    console::print_notice("the dataset's log does not record the damage: " + get_message(status));
+  }
+}
+
 Result<tools::VerifyReport> verify_outputs(const client::OutputUrls& urls,
                                            const tools::VerifyOptions& options,
                                            const tools::TaskRunner& run_tasks) {
@@ -162,6 +180,7 @@ Result<tools::VerifyReport> verify_outputs(const client::OutputUrls& urls,
     Result<tools::VerifyReport> report =
         tools::verify_dataset(*dataset, members, options, run_tasks);
     if (!report.ok() || !report->problems.empty()) RS_RETURN_IF_ERROR(dataset->check_retention());
+    if (report.ok() && !report->problems.empty()) record_damage(*dataset, report->problems);
     return report;
   }
   if (urls.get_outputs().size() > 1) {

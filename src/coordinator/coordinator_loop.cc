@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "coordinator/dataset_monitor.h"
+#include "coordinator/recent_refusals.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -72,9 +73,9 @@ monitoring::ClusterSnapshot CoordinatorLoop::make_snapshot(const monitoring::Sna
   if (!leader_) return snapshot;
   const scheduler::Scheduler& scheduler = leader_->get_scheduler();
   snapshot.epoch = leader_->get_epoch();
-  snapshot.refusals = leader_->get_refusals().list_refusals(get_steady_time());
+  snapshot.refusals = list_recent_refusals(scheduler.get_state(), snapshot.unix_ms);
   if (query.includes_jobs) snapshot.jobs = scheduler.get_job_statuses();
-  if (query.includes_jobs) snapshot.datasets = list_job_datasets(scheduler.get_state());
+  if (query.includes_jobs) snapshot.datasets = list_known_datasets(scheduler.get_state());
   if (query.includes_workers) snapshot.workers = scheduler.get_worker_statuses();
   snapshot.details = scheduler.get_job_details(query.details_job_id);
   return snapshot;

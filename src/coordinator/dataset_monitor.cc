@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "dataset/lease.h"
 #include "dataset/log.h"
 #include "dataset/name_patterns.h"
 #include "dataset/partition_status.h"
 #include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -35,12 +37,25 @@ int64_t find_first_commit_unix_ms(const proto::Partition& partition) {
   return unix_ms == INT64_MAX ? 0 : unix_ms;
 }
 
-// Whether its open transaction is all that it lacks, or sorts the only files that it lacks.
-bool is_sorting(const proto::DatasetSnapshot& snapshot, const proto::Partition& partition) {
-  return dataset::find_open_transaction(snapshot, partition.name()) != nullptr &&
-         std::ranges::all_of(partition.pending_files(), [](const proto::PendingFile& file) {
-           return file.is_acknowledged() || file.reason() == proto::PendingFile::LATE;
-         });
+// Whether it lacks only what its open transaction sorts, and a job or a command works on that.
+Result<bool> is_sorting(const DatasetSummary& summary, const proto::DatasetSnapshot& snapshot,
+                        const proto::Partition& partition) {
+  const proto::Transaction* const open = dataset::find_open_transaction(snapshot, partition.name());
+  const auto is_sorted = [&](const proto::PendingFile& file) {
+    return file.is_acknowledged() || file.reason() == proto::PendingFile::LATE;
+  };
+  if (open == nullptr || !std::ranges::all_of(partition.pending_files(), is_sorted)) return false;
+  if (summary.running_transaction_ids.contains(open->transaction_id())) return true;
+  RS_ASSIGN_OR_RETURN(const bool has_expired, dataset::has_lease_expired(summary.url, *open));
+  return !has_expired;
+}
+
+std::vector<std::string> list_causes(const proto::Partition& partition) {
+  std::vector<std::string> causes;
+  for (const proto::PendingFile* file : dataset::list_explained_files(partition)) {
+    causes.push_back(file->message());
+  }
+  return causes;
 }
 
 Result<DatasetSummary> read_summary(DatasetSummary summary) {
@@ -50,6 +65,8 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
   RS_ASSIGN_OR_RETURN(auto statuses, dataset::inspect_partitions(summary.url, snapshot, partitions,
                                                                  /*checks_outputs=*/true));
   summary.version = snapshot.version();
+  summary.version_unix_ms = snapshot.unix_ms();
+  summary.partition_count = partitions.size();
   const int64_t interval_ms = snapshot.settings().expected_interval_ms();
   summary.expected_interval_ms = interval_ms > 0 ? interval_ms : kDefaultExpectedInterval.count();
   for (size_t index = partitions.size(); index-- > 0;) {
@@ -57,7 +74,7 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
     if (summary.last_partition_unix_ms == 0) {
       summary.last_partition_unix_ms = find_first_commit_unix_ms(partition);
     }
-    const bool has_transaction = is_sorting(snapshot, partition);
+    RS_ASSIGN_OR_RETURN(const bool has_transaction, is_sorting(summary, snapshot, partition));
     const bool is_incomplete = !has_transaction && !statuses[index].problems.empty();
     const size_t pending_count = dataset::count_pending_files(partition);
     summary.pending_file_count += pending_count;
@@ -68,7 +85,8 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
          .state = has_transaction ? "sorting" : statuses[index].state,
          .record_count = dataset::sum_live_totals(partition).record_count(),
          .pending_file_count = pending_count,
-         .problems = std::move(statuses[index].problems)});
+         .problems = std::move(statuses[index].problems),
+         .causes = list_causes(partition)});
   }
   std::ranges::reverse(summary.partitions);
   return summary;
@@ -76,18 +94,18 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
 
 }  // namespace
 
-std::vector<DatasetSummary> list_job_datasets(const proto::PersistentState& state) {
-  std::vector<DatasetSummary> datasets;
+std::vector<DatasetSummary> list_known_datasets(const proto::PersistentState& state) {
+  std::set<std::string> transaction_ids;
   for (const proto::JobRecord& job : state.jobs()) {
-    if (!job.request().has_dataset()) continue;
-    const proto::DatasetBinding& binding = job.request().dataset();
-    // The dataset may have been moved, or replaced by another.
-    std::erase_if(datasets, [&](const DatasetSummary& dataset) {
-      return dataset.url == binding.root_url() || dataset.dataset_id == binding.dataset_id();
-    });
-    datasets.push_back({.url = binding.root_url(),
-                        .dataset_id = binding.dataset_id(),
-                        .last_job_unix_ms = job.submit_unix_ms()});
+    if (!proto::is_unfinished(job.state())) continue;
+    transaction_ids.insert(job.request().dataset().transaction_id());
+  }
+  std::vector<DatasetSummary> datasets;
+  for (const proto::KnownDataset& dataset : state.datasets()) {
+    datasets.push_back({.url = dataset.root_url(),
+                        .dataset_id = dataset.dataset_id(),
+                        .last_job_unix_ms = dataset.submit_unix_ms(),
+                        .running_transaction_ids = transaction_ids});
   }
   std::ranges::sort(datasets, {}, &DatasetSummary::url);
   return datasets;

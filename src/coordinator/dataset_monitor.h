@@ -12,15 +12,15 @@
 
 namespace rangesort::coordinator {
 
-// Returns the url, dataset_id and last_job_unix_ms of each dataset, as its newest job has them.
-std::vector<monitoring::DatasetSummary> list_job_datasets(const proto::PersistentState& state);
+// Returns the members of each dataset that the state has, up to `running_transaction_ids`.
+std::vector<monitoring::DatasetSummary> list_known_datasets(const proto::PersistentState& state);
 
 // Never waits for storage. Not thread-safe. Requires: wait_for_threads returned true before
 // destruction.
 class DatasetMonitor {
  public:
-  // Completes the result of list_job_datasets from the last read of each log, and starts the reads
-  // that are due. Removes a dataset whose first read is under way.
+  // Completes the result of list_known_datasets from the last read of each log, and starts the
+  // reads that are due. Removes a dataset whose first read is under way.
   void update_summaries(std::vector<monitoring::DatasetSummary>& datasets, int64_t now_unix_ms);
 
   bool wait_for_threads(std::chrono::milliseconds timeout) {

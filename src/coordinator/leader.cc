@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "coordinator/output_operation.h"
+#include "coordinator/recent_refusals.h"
 #include "coordinator/submission.h"
 #include "input/uncovered_directories.h"
 #include "storage/retry_status.h"
@@ -134,7 +135,10 @@ void Leader::start_request(scheduler::SessionId session_id, const proto::ClientR
     PendingRequest& pending = pending_requests_[request_id];
     pending.job_request = request.has_submit() ? request.submit() : request.dry_run();
     pending.is_dry_run = request.has_dry_run();
-    if (!request.submit().prepare()) pending.submitted_output_url = request.submit().output_url();
+    if (request.has_submit() && !request.submit().prepare()) {
+      pending.submission.emplace().set_output_url(request.submit().output_url());
+      *pending.submission->mutable_dataset() = request.submit().dataset();
+    }
     start_inspections();
   } else if (request.has_cancel_job_id()) {
     start_cancellation(request_id, request);
@@ -282,8 +286,9 @@ void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply repl
     reply = make_error_reply(make_blocked_log_error());
   }
   if (reply.error_code() != 0) reply.set_storage_error(node.mapped().storage_error);
-  if (const std::string& url = node.mapped().submitted_output_url; !url.empty()) {
-    refusals_.record_reply(url, reply, get_steady_time());
+  if (const std::optional<proto::Refusal>& submission = node.mapped().submission) {
+    auto change = find_refusal_change(*submission, reply, scheduler_.get_state());
+    if (change) scheduler_.record_refusal(*std::move(change));
   }
   reply.set_cluster_id(cluster_id_);
   reply.set_may_be_stale(may_be_stale && !reply.has_batch());

@@ -14,7 +14,6 @@
 
 #include "base/background_threads.h"
 #include "coordinator/event_queue.h"
-#include "coordinator/recent_refusals.h"
 #include "rpc/message_server.h"
 #include "scheduler/scheduler.h"
 #include "state_log/log_driver.h"
@@ -51,7 +50,6 @@ class Leader : public std::enable_shared_from_this<Leader> {
   uint64_t get_epoch() const { return epoch_; }
   bool is_log_blocked() const { return !log_error_.ok(); }
   scheduler::Scheduler& get_scheduler() { return scheduler_; }
-  const RecentRefusals& get_refusals() const { return refusals_; }
 
   void handle_log_progress(const state_log::LogProgress& progress);
   void handle_request(scheduler::SessionId session_id, const proto::ClientRequest& request);
@@ -74,7 +72,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
     bool fails_over = false;  // Ends with kUnavailable if the state log is blocked.
     std::optional<uint64_t> observation_index;  // While the input and output are being listed.
     bool is_dry_run = false;
-    std::string submitted_output_url;  // Empty unless the request is for a job that publishes.
+    std::optional<proto::Refusal> submission;      // Only for a job that publishes.
     std::optional<proto::JobRequest> job_request;  // Until its inspection has finished.
     std::stop_source inspection;
     std::string storage_error;         // The outage that made the inspection fail.
@@ -127,7 +125,6 @@ class Leader : public std::enable_shared_from_this<Leader> {
   std::map<std::string, uint64_t> required_confirmations_;  // By Hello::state_record.
   uint64_t completed_confirmation_ = 0;
   scheduler::RequestId last_request_id_ = 0;
-  RecentRefusals refusals_;
   // Inspections and output operations observe storage, and are numbered in the order of their
   // start.
   uint64_t observation_count_ = 0;

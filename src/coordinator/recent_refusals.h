@@ -1,34 +1,27 @@
-// A refused submission creates no job, and nobody reads the messages of a timer's command. This
-// keeps such refusals for the status page and the metrics.
+// A refused submission creates no job, and nobody reads the messages of a timer's command. The
+// state keeps the newest refusal for an output and its late outputs, for the status page and the
+// metrics.
 #pragma once
 
-#include <deque>
-#include <string>
+#include <cstdint>
+#include <optional>
 #include <vector>
 
-#include "base/runtime.h"
 #include "monitoring/cluster_snapshot.h"
 #include "proto/client.pb.h"
+#include "proto/state.pb.h"
 
 namespace rangesort::coordinator {
 
-// Holds the newest refusal for an output and its late outputs. Not thread-safe.
-class RecentRefusals {
- public:
-  // Notes the reply to a submission. A refusal replaces the output's earlier one, and an acceptance
-  // or a finding that no file is late removes it.
-  void record_reply(const std::string& output_url, const proto::ClientReply& reply, SteadyTime now);
+// Returns what the reply to a submission changes in `state`, if anything. `submission` has its
+// output_url and dataset. A refusal replaces the output's earlier one, and an acceptance or a
+// finding that no file is late removes it.
+std::optional<proto::Refusal> find_refusal_change(proto::Refusal submission,
+                                                  const proto::ClientReply& reply,
+                                                  const proto::PersistentState& state);
 
-  // Returns the refusals of the last day, oldest first.
-  std::vector<monitoring::Refusal> list_refusals(SteadyTime now) const;
-
- private:
-  struct Entry {
-    SteadyTime time;
-    monitoring::Refusal refusal;
-  };
-
-  std::deque<Entry> entries_;
-};
+// Returns the refusals of the last day, oldest first.
+std::vector<monitoring::Refusal> list_recent_refusals(const proto::PersistentState& state,
+                                                      int64_t now_unix_ms);
 
 }  // namespace rangesort::coordinator

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "dataset/snapshot.h"
 
@@ -67,6 +68,16 @@ std::string get_reason_name(PendingFile::Reason reason) {
 
 size_t count_pending_files(const proto::Partition& partition) {
   return std::ranges::count(partition.pending_files(), false, &PendingFile::is_acknowledged);
+}
+
+std::vector<const PendingFile*> list_explained_files(const proto::Partition& partition) {
+  std::vector<const PendingFile*> files;
+  std::set<PendingFile::Reason> reasons;
+  for (const PendingFile& file : partition.pending_files()) {
+    if (file.is_acknowledged() || file.message().empty()) continue;
+    if (reasons.insert(file.reason()).second) files.push_back(&file);
+  }
+  return files;
 }
 
 std::vector<std::string> describe_problems(const proto::DatasetSnapshot& snapshot,

@@ -20,4 +20,7 @@ size_t count_pending_files(const proto::Partition& partition);
 std::vector<std::string> describe_problems(const proto::DatasetSnapshot& snapshot,
                                            const proto::Partition& partition);
 
+// Returns the first pending file with a message for each reason.
+std::vector<const proto::PendingFile*> list_explained_files(const proto::Partition& partition);
+
 }  // namespace rangesort::dataset

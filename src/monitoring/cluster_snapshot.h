@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,16 +31,20 @@ struct PartitionSummary {
   uint64_t record_count = 0;
   uint64_t pending_file_count = 0;
   std::vector<std::string> problems;
+  std::vector<std::string> causes;  // The message of one pending file for each reason.
 };
 
-// A dataset for which this cluster has had a job.
+// A dataset for which this cluster has had a submission.
 struct DatasetSummary {
   std::string url;
   std::string dataset_id;
   int64_t last_job_unix_ms = 0;
+  std::set<std::string> running_transaction_ids;  // Those of the cluster's unfinished jobs.
   // Why the log cannot be read. The other members are then those of the last successful read.
   std::string error;
   uint64_t version = 0;
+  int64_t version_unix_ms = 0;
+  uint64_t partition_count = 0;
   uint64_t pending_file_count = 0;
   uint64_t incomplete_partition_count = 0;  // Those with problems, other than "sorting".
   int64_t last_partition_unix_ms = 0;       // Of the first commit of the last one that has had any.

@@ -191,6 +191,9 @@ void write_dataset_metrics(MetricWriter& writer, const std::vector<DatasetSummar
   };
   add_metric("dataset_up", "1 if the dataset's log can be read.",
              [](const Dataset& dataset) { return dataset.error.empty(); });
+  add_metric("dataset_version", "The newest version.", &Dataset::version);
+  add_metric("dataset_version_timestamp_seconds", "When the newest version was written, or 0.",
+             [](const Dataset& dataset) { return dataset.version_unix_ms / 1000.0; });
   add_metric("dataset_pending_files",
              "Files that the dataset lacks, and that are not acknowledged.",
              &Dataset::pending_file_count);

@@ -53,6 +53,10 @@ HttpResponse make_metrics_response(const ClusterSnapshot& snapshot) {
   return {200, "text/plain; version=0.0.4; charset=utf-8", format_metrics(snapshot)};
 }
 
+Json convert_time(int64_t unix_ms) {
+  return unix_ms == 0 ? Json() : Json(format_timestamp(unix_ms));
+}
+
 Json convert_dataset(const DatasetSummary& dataset) {
   Json partitions = Json::array();
   for (const PartitionSummary& partition : dataset.partitions) {
@@ -60,11 +64,16 @@ Json convert_dataset(const DatasetSummary& dataset) {
                           {"state", partition.state},
                           {"record_count", partition.record_count},
                           {"pending_file_count", partition.pending_file_count},
-                          {"problems", partition.problems}});
+                          {"problems", partition.problems},
+                          {"causes", partition.causes}});
   }
   return {{"url", dataset.url},
           {"error", dataset.error.empty() ? Json() : Json(dataset.error)},
           {"version", dataset.version},
+          {"version_time", convert_time(dataset.version_unix_ms)},
+          {"last_partition_time", convert_time(dataset.last_partition_unix_ms)},
+          {"expected_interval_seconds", dataset.expected_interval_ms / 1000.0},
+          {"partition_count", dataset.partition_count},
           {"pending_file_count", dataset.pending_file_count},
           {"incomplete_partition_count", dataset.incomplete_partition_count},
           {"partitions", partitions}};

@@ -11,6 +11,7 @@
 #include "proto/job_history.h"
 #include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
+#include "proto/submission_history.h"
 
 namespace rangesort::proto {
 namespace {
@@ -267,6 +268,9 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
 
 void update_known_workers(const LogRecord& record, PersistentState& state) {
   auto& workers = *state.mutable_known_workers();
+  for (const auto& [worker_id, address] : record.changed_worker_addresses()) {
+    workers[worker_id].set_address(address);
+  }
   if (!record.joined_worker_id().empty()) {
     workers[record.joined_worker_id()].set_address(record.joined_worker_address());
     workers[record.joined_worker_id()].clear_loss_unix_ms();
@@ -330,6 +334,7 @@ void apply_log_record(const LogRecord& record, PersistentState& state) {
   }
   if (record.has_joined_worker_id()) state.add_worker_ids(record.joined_worker_id());
   update_known_workers(record, state);
+  update_submission_history(record, state);
   if (record.has_mounts()) *state.mutable_mounts() = record.mounts();
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
     (*state.mutable_drained_incarnations())[worker_id] = incarnation;

@@ -246,6 +246,13 @@ void Scheduler::record_mounts(proto::MountPointList mounts) {
   implementation_->context.append_record(std::move(record));
 }
 
+void Scheduler::record_refusal(proto::Refusal refusal) {
+  proto::LogRecord record;
+  *record.mutable_refusal() = std::move(refusal);
+  record.mutable_refusal()->set_unix_ms(convert_to_unix_ms(implementation_->context.get_now()));
+  implementation_->context.append_record(std::move(record));
+}
+
 std::vector<Effect> Scheduler::take_effects() {
   implementation_->dispatcher.dispatch_work();
   implementation_->answer_waiters();

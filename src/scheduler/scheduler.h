@@ -75,6 +75,9 @@ class Scheduler {
   const proto::MountPointList& get_mounts() const;
   void record_mounts(proto::MountPointList mounts);
 
+  // Likewise only stores it, with the present time.
+  void record_refusal(proto::Refusal refusal);
+
   // Assigns tasks and returns the effects of all events since the last call, in order.
   std::vector<Effect> take_effects();
 

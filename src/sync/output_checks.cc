@@ -74,7 +74,20 @@ Status verify_slice(output::OutputFiles& files, uint64_t slice_index) {
   }
 }
 
-Status check_metadata(const std::string& root_url, CheckedOutput& output) {
+// Verifies the slices that hold these bytes of the output's records.
+Status verify_bytes(output::OutputFiles& files, uint64_t offset_bytes, uint64_t size_bytes,
+                    const std::stop_token& stop_token, CheckedOutput& output) {
+  for (uint64_t index = offset_bytes / kSliceBytes;
+       index * kSliceBytes < offset_bytes + size_bytes && !stop_token.stop_requested(); ++index) {
+    Status status = verify_slice(files, index);
+    if (absl::IsDataLoss(status)) output.damaged_slice_index = index;
+    RS_RETURN_IF_ERROR(status);
+  }
+  return {};
+}
+
+Status check_metadata(const std::string& root_url, const OutputCheckOptions& options,
+                      const std::stop_token& stop_token, CheckedOutput& output) {
   const std::string url = storage::join_url(root_url, output.entry.path());
   RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(url));
   if (manifest.job_id != output.entry.job_id()) {
@@ -88,23 +101,23 @@ Status check_metadata(const std::string& root_url, CheckedOutput& output) {
     RS_RETURN_IF_ERROR(verify_slice(files, *output.damaged_slice_index));
   }
   output.damaged_slice_index.reset();
+  for (size_t index = 0; options.is_suspect_range && index < manifest.ranges.size(); ++index) {
+    const output::ManifestRange& range = manifest.ranges[index];
+    if (!options.is_suspect_range(storage::join_url(url, range.path))) continue;
+    RS_RETURN_IF_ERROR(verify_bytes(files, files.get_unit_start(index) * manifest.record_size,
+                                    manifest.count_units(range) * manifest.record_size, stop_token,
+                                    output));
+  }
   output.size_bytes = files.get_unit_start(manifest.ranges.size()) * manifest.record_size;
   return {};
 }
 
-// Verifies the slices that hold these bytes of the output's records.
-Status verify_bytes(const std::string& root_url, uint64_t offset_bytes, uint64_t size_bytes,
+Status verify_share(const std::string& root_url, uint64_t offset_bytes, uint64_t size_bytes,
                     const std::stop_token& stop_token, CheckedOutput& output) {
   const std::string url = storage::join_url(root_url, output.entry.path());
   RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(url));
   output::OutputFiles files(url, manifest);
-  for (uint64_t index = offset_bytes / kSliceBytes;
-       index * kSliceBytes < offset_bytes + size_bytes && !stop_token.stop_requested(); ++index) {
-    Status status = verify_slice(files, index);
-    if (absl::IsDataLoss(status)) output.damaged_slice_index = index;
-    RS_RETURN_IF_ERROR(status);
-  }
-  return {};
+  return verify_bytes(files, offset_bytes, size_bytes, stop_token, output);
 }
 
 // The outputs form a ring, so that each byte is equally likely to be read.
@@ -122,7 +135,7 @@ void verify_random_share(const std::string& root_url, uint64_t share_bytes,
     skipped_bytes -= offset_bytes;
     remaining_bytes -= size_bytes;
     if (size_bytes == 0 || !output.status.ok()) continue;
-    output.status = verify_bytes(root_url, offset_bytes, size_bytes, stop_token, output);
+    output.status = verify_share(root_url, offset_bytes, size_bytes, stop_token, output);
   }
 }
 
@@ -187,7 +200,7 @@ Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
     CheckedOutput& output = outputs[index];
     output.status = stop_token.stop_requested()
                         ? absl::UnavailableError("the command was interrupted")
-                        : check_metadata(root_url, output);
+                        : check_metadata(root_url, options, stop_token, output);
     if (options.verified_job_ids.contains(output.entry.job_id())) output.size_bytes = 0;
     return Status();
   }));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <stop_token>
@@ -17,6 +18,7 @@ struct OutputCheckOptions {
   uint64_t verified_bytes =
       0;  // About this many bytes of records are read, from a random position.
   std::set<std::string> verified_job_ids;  // Their commits have just read their outputs.
+  std::function<bool(const std::string& url)> is_suspect_range;  // These are read in full.
   bool records_damage = true;
 };
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "console/progress_display.h"
 #include "dataset/pending_report.h"
@@ -144,15 +143,10 @@ void print_problems(const SyncResult& result) {
     for (const std::string& problem : dataset::describe_problems(result.snapshot, recorded)) {
       console::print_warning(prefix + problem);
     }
-    std::set<PendingFile::Reason> reasons;
-    for (const PendingFile& file : recorded.pending_files()) {
-      if (file.is_acknowledged() || file.message().empty() ||
-          file.message() == get_message(partition.status) ||
-          !reasons.insert(file.reason()).second) {
-        continue;
-      }
+    for (const PendingFile* file : dataset::list_explained_files(recorded)) {
+      if (file->message() == get_message(partition.status)) continue;
       console::print_warning(
-          fmt::format("{}path={}: {}", prefix, file.file().url(), file.message()));
+          fmt::format("{}path={}: {}", prefix, file->file().url(), file->message()));
     }
   }
   for (const std::string& warning : result.warnings) console::print_warning(warning);

@@ -6,7 +6,7 @@ import pytest
 
 from support.datasets import Dataset
 from support.http_api import HttpApi
-from support.process import is_listening, wait_until
+from support.process import wait_until
 from support.status_page import start_browser
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
@@ -37,8 +37,7 @@ def test_changed_file_is_reported_after_a_restart_until_it_is_restored(cluster):
     dataset.deliver_file(f"{FIRST}/a.dat")
     dataset.deliver_file(f"{SECOND}/a.dat")
     dataset.run_sync(expected_status=4)
-    api.coordinator.restart()
-    wait_until(lambda: is_listening(api.address), "the HTTP server has restarted")
+    api.restart()
     wait_for_metrics(api, dataset, pending_files=1, incomplete_partitions=1)
     dataset.deliver_file(f"{FIRST}/a.dat", records)
     dataset.run_sync()
@@ -73,13 +72,47 @@ def test_page_names_the_partition_that_lacks_a_file(cluster):
     dataset.run_sync(expected_status=4)
     with start_browser() as page:
         page.open(api)
-        page.wait_for_text("#dataset-alerts", f"has 1 incomplete partition. {FIRST}: omitted")
-        assert "<b>cut.dat" in page.get_text("#dataset-alerts")
+        page.wait_for_text("#dataset-alerts", f"1 incomplete partition: {FIRST} (omitted)")
+        assert "<b>cut.dat" in page.get_text("#partitions")
         rows = [page.get_text(f"#partitions tr:nth-child({row})") for row in (2, 3)]
-        assert [row.split()[:2] for row in rows] == [
-            [f"{dataset.url}/{SECOND}", "complete"], [f"{dataset.url}/{FIRST}", "incomplete"]]
+        assert [row.split()[:2] for row in rows] == [[SECOND, "complete"], [FIRST, "incomplete"]]
         dataset.deliver_file(f"{FIRST}/<b>cut.dat", records)
         dataset.run_sync()
         page.wait_for_text("#partitions tr:nth-child(3)", "1,000")
         assert page.count_elements("#dataset-alerts p, #partitions .incomplete") == 0
         assert page.take_console_errors() == []
+
+
+def test_damage_that_verify_finds_is_reported_until_it_is_repaired(cluster):
+    api, dataset, _ = sort_first_night(cluster)
+    [path] = [path for path in dataset.storage.list_files(f"{dataset.root}/{FIRST}")
+              if "/part-" in path]
+    content = dataset.storage.read_file(path)
+    dataset.storage.delete_file(path)
+    dataset.storage.write_file(path, content[:-1] + bytes([content[-1] ^ 1]))
+    cluster.run_command("verify", dataset.url, expected_status=1)
+    wait_for_metrics(api, dataset, incomplete_partitions=1)
+    dataset.run_sync("--verify-bytes", 0, expected_status=1)
+    dataset.storage.write_file(path, content)
+    dataset.run_sync("--verify-bytes", 0)
+    wait_for_metrics(api, dataset, incomplete_partitions=0, version=dataset.get_version())
+
+
+def test_partition_whose_job_has_failed_is_not_shown_as_sorting(cluster):
+    api, dataset, _ = sort_first_night(cluster)
+    cluster.workers[0].restart(faults="output.write=enospc")
+    dataset.deliver_file(f"{FIRST}/late.dat")
+    dataset.run_sync(expected_status=1)
+    wait_for_metrics(api, dataset, incomplete_partitions=1, pending_files=1)
+
+
+@pytest.mark.parametrize("path", [f"{FIRST}/late.dat", f"{SECOND}/a.dat"])
+def test_files_are_pending_if_no_coordinator_answers(cluster, path):
+    api, dataset, _ = sort_first_night(cluster)
+    api.coordinator.kill()
+    dataset.deliver_file(path)
+    dataset.run_sync("--connect-timeout", "100ms", expected_status=3)
+    api.restart()
+    wait_for_metrics(api, dataset, incomplete_partitions=1)
+    dataset.run_sync()
+    wait_for_metrics(api, dataset, incomplete_partitions=0)

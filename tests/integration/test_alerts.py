@@ -86,3 +86,16 @@ def test_partition_is_overdue_although_other_jobs_succeed(tmp_path):
 def test_lasting_problem_of_a_dataset_raises_an_alert(tmp_path, alert_name, metric_name, values):
     check_alert(tmp_path, alert_name, {f'rangesort_dataset_{metric_name}{{dataset="a"}}': values},
                 {"1m": False, "9m": True})
+
+
+def test_pending_files_raise_an_alert_after_half_an_hour(tmp_path):
+    check_alert(tmp_path, "RangesortFilesPending",
+                {'rangesort_dataset_pending_files{dataset="a"}': "1x20 0 1x40"},
+                {"20m": False, "45m": False, "55m": True})
+
+
+def test_dataset_without_a_new_version_is_stale(tmp_path):
+    check_alert(tmp_path, "RangesortDatasetStale",
+                {'rangesort_dataset_version_timestamp_seconds{dataset="a"}': "1x240 14400x60",
+                 'rangesort_dataset_expected_interval_seconds{dataset="a"}': "3600x300"},
+                {"170m": False, "190m": True, "250m": False})

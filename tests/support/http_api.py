@@ -19,6 +19,13 @@ class HttpApi:
         token_path.write_bytes(f"{self.token}\r\n".encode("utf-8-sig"))
         self.coordinator = cluster.start_coordinator(
             "--http", self.address, "--http-token-file", token_path, *options, faults=faults)
+        self._wait_for_server()
+
+    def restart(self):
+        self.coordinator.restart()
+        self._wait_for_server()
+
+    def _wait_for_server(self):
         wait_until(lambda: is_listening(self.address), f"HTTP listens on address={self.address}")
 
     def send_request(self, path, method="GET"):

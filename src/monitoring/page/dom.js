@@ -1,6 +1,9 @@
 // DOM helpers. Server data enters the page only as text nodes and attribute values, never as HTML.
 'use strict';
 
+// More alerts of one kind would move the other kinds off the first screen.
+const MAX_LISTED_ALERT_COUNT = 3;
+
 function getElement(id) {
   return document.getElementById(id);
 }
@@ -92,19 +95,37 @@ function renderOptionalContent(id, ...contents) {
   renderContent(id, ...contents);
 }
 
+// Shows the first alerts, and for the others the text of `describeRest(count)`.
+function renderAlertList(id, alerts, describeRest) {
+  const restCount = alerts.length - MAX_LISTED_ALERT_COUNT;
+  renderContent(id, ...alerts.slice(0, MAX_LISTED_ALERT_COUNT),
+    ...(restCount > 0 ? [createElement('p', 'alert bad', describeRest(restCount))] : []));
+}
+
+// The URL's fragment selects a job, so main.js scrolls to the section instead.
+function createSectionLink(id, text) {
+  const link = Object.assign(createElement('a', '', text), {href: ''});
+  link.dataset.section = id;
+  return link;
+}
+
 // Each column is {heading, getContent, className}; `getRowKey` identifies an entry's row.
-function renderTable(id, columns, entries, getRowKey, selectedEntry) {
+function createRows(columns, entries, getRowKey, selectedEntry) {
   const createCell = ({heading, getContent, className = ''}, entry) => {
     const content = getContent(entry) ?? '';
     const cell = createElement('td', className, ...(content === '' ? [] : [content]));
     cell.dataset.heading = heading;
     return cell;
   };
-  renderContent(id,
+  return [
     createElement('tr', 'headings', ...columns.map(({heading}) => createElement('th', '', heading))),
     ...entries.map((entry) => {
       const row = createElement('tr', '', ...columns.map((column) => createCell(column, entry)));
       if (entry === selectedEntry) row.setAttribute('aria-current', 'true');
       return setKey(row, getRowKey(entry));
-    }));
+    })];
+}
+
+function renderTable(id, columns, entries, getRowKey, selectedEntry) {
+  renderContent(id, ...createRows(columns, entries, getRowKey, selectedEntry));
 }

@@ -6,8 +6,6 @@ const MAX_STATUS_INTERVAL_MS = 3000;
 // The details of a large job are tens of megabytes.
 const MAX_DETAILS_INTERVAL_MS = 15000;
 const AGE_REFRESH_INTERVAL_MS = 500;
-// The alerts of more failed jobs would move the selected job off the first screen.
-const MAX_FAILED_JOB_ALERT_COUNT = 3;
 
 const statusPoller = new Poller(MAX_STATUS_INTERVAL_MS, renderPage);
 const detailsPoller = new Poller(MAX_DETAILS_INTERVAL_MS, renderPage);
@@ -47,13 +45,9 @@ function renderDataAge() {
 // Shows the errors of the other failed jobs that can still be resumed.
 function renderFailedJobs(jobs, selectedJob) {
   const failedJobs = jobs.filter((job) => job.error && !job.cleaned_up && job !== selectedJob);
-  const alerts = failedJobs.slice(-MAX_FAILED_JOB_ALERT_COUNT).reverse().map((job) => setKey(
-    createElement('p', 'alert bad', 'Job ', createJobLink(job), ` failed with ${formatError(job.error)}`), job.job_id));
-  const omittedCount = failedJobs.length - alerts.length;
-  if (omittedCount > 0) {
-    alerts.push(createElement('p', 'alert bad', `${formatQuantity(omittedCount, 'older job')} failed too: see Jobs.`));
-  }
-  renderContent('failed-jobs', ...alerts);
+  renderAlertList('failed-jobs', failedJobs.reverse().map((job) => setKey(
+    createElement('p', 'alert bad', 'Job ', createJobLink(job), ` failed with ${formatError(job.error)}`), job.job_id)),
+  (count) => `${formatQuantity(count, 'older job')} failed too: see Jobs.`);
 }
 
 function renderCoordinator(status, job) {
@@ -63,8 +57,9 @@ function renderCoordinator(status, job) {
     createElement('span', '', `${formatTime(status.time)} UTC`));
   renderOptionalContent('state-alert', ...(status.state_log_error ?
     [`No job starts or ends until the state log (--state) can be written: ${status.state_log_error}`] : []));
-  renderContent('refusals', ...status.refusals.slice(-MAX_FAILED_JOB_ALERT_COUNT).reverse().map((refusal) =>
-    createElement('p', 'alert bad', `The command for ${refusal.output} was refused: ${refusal.message}`)));
+  renderAlertList('refusals', [...status.refusals].reverse().map((refusal) =>
+    createElement('p', 'alert bad', `The command for ${refusal.output} was refused: ${refusal.message}`)),
+  (count) => `${formatQuantity(count, 'more command')} refused: api/status lists them.`);
   const isJobUnknown = isLeader && !job && getRequestedJobId() !== '';
   renderOptionalContent('selection-alert', ...(isJobUnknown ? [
     `Job ${getRequestedJobId()} is unknown to this coordinator. `,
@@ -73,7 +68,8 @@ function renderCoordinator(status, job) {
 }
 
 function renderPage() {
-  const status = statusPoller.value;
+  const status = statusPoller.value && {...statusPoller.value,
+    jobs: statusPoller.value.jobs.map((job) => dropResolvedProblems(job, statusPoller.value.datasets))};
   const job = status && selectJob(status.jobs);
   detailsPoller.setPath(job ? `api/jobs/${job.job_id}/details` : null);
   renderDataAge();
@@ -93,7 +89,7 @@ function renderPage() {
   getElement('jobs-card').hidden = status.jobs.length === 0;
   renderCoordinator(status, job);
   renderFailedJobs(status.jobs, job);
-  renderDatasets(status.datasets);
+  renderDatasets(status.datasets, status.jobs, nowMs);
   renderWorkers(workers, status.workers.length);
   renderJobs(status.jobs, job, nowMs);
   if (!job) return;
@@ -110,6 +106,11 @@ addEventListener('resize', renderPage);
 addEventListener('hashchange', () => {
   scrollTo(0, 0);
   renderPage();
+});
+addEventListener('click', (event) => {
+  if (!event.target.dataset?.section) return;
+  event.preventDefault();
+  getElement(event.target.dataset.section).scrollIntoView();
 });
 addEventListener('input', renderPage);
 setInterval(renderDataAge, AGE_REFRESH_INTERVAL_MS);

@@ -86,6 +86,13 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
 
   if (awaited_ids_.erase(worker.get_id()) != 0) {
     extend_arrival_timeout();
+    const auto& known_workers = context_.get_state().known_workers();
+    const auto known = known_workers.find(worker.get_id());
+    if (known != known_workers.end() && known->second.address() != hello.address()) {
+      proto::LogRecord record;
+      (*record.mutable_changed_worker_addresses())[worker.get_id()] = hello.address();
+      context_.append_record(std::move(record));
+    }
   } else {
     proto::LogRecord record;
     record.set_joined_worker_id(worker.get_id());

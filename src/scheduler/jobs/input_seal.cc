@@ -66,13 +66,13 @@ proto::JobError create_bad_file_error(const std::vector<proto::BadFile>& bad_fil
                                                   bad_files[0].message(), bad_files[0].url());
   error.set_code(bad_files[0].code());
   error.mutable_bad_files()->Add(bad_files.begin(), bad_files.end());
+  if (bad_files.size() == 1) return error;
   const size_t shown_count = std::min(bad_files.size(), RefusalList::kMaxShownCount);
-  for (size_t index = 1; index < shown_count; ++index) {
-    *error.mutable_message() += "\n" + bad_files[index].message();
-  }
-  if (bad_files.size() > 1) {
-    *error.mutable_message() += fmt::format("\nbad_file_count={} in all", bad_files.size());
-  }
+  std::vector<std::string_view> other_urls;
+  for (size_t index = 1; index < shown_count; ++index) other_urls.push_back(bad_files[index].url());
+  error.set_message(fmt::format("bad_file_count={}, first: {}; also {}{}", bad_files.size(),
+                                bad_files[0].message(), fmt::join(other_urls, ", "),
+                                shown_count < bad_files.size() ? " and others" : ""));
   return error;
 }
 
@@ -217,7 +217,7 @@ void InputSeal::handle_bad_files(const std::vector<proto::BadFile>& bad_files) {
   if (has_bad_range || !is_allowed) {
     job_.error = create_bad_file_error(all_files);
     if (may_be_outage && max_count > 0) {
-      *job_.error->mutable_message() += fmt::format("\n{}", storage::kOutageAdvice);
+      *job_.error->mutable_message() += fmt::format("; {}", storage::kOutageAdvice);
     }
     return;
   }
