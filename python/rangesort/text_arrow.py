@@ -51,7 +51,7 @@ def _make_csv_converter(text_format: TextFormat,
     schema = _make_schema(((name, key_types.get(index, pyarrow.string()))
                            for index, name in enumerate(text_format.column_names)), column_types)
     positions = list(map(str, range(len(schema))))  # Names may repeat.
-    # An integer key may have a plus sign, which Arrow refuses.
+    # An integer key may have a plus sign and spaces, which Arrow refuses.
     parsed_types = [pyarrow.string() if index in key_types and pyarrow.types.is_integer(type_)
                     else type_ for index, type_ in enumerate(schema.types)]
 
@@ -68,7 +68,7 @@ def _make_csv_converter(text_format: TextFormat,
                                        null_values=["", text_format.null],
                                        strings_can_be_null=True))
         return pyarrow.Table.from_arrays(
-            [pyarrow.compute.ascii_ltrim(column, "+").cast(type_) if column.type != type_
+            [pyarrow.compute.ascii_trim(column, " \t+").cast(type_) if column.type != type_
              else column for column, type_ in zip(table.columns, schema.types)], schema=schema)
 
     return schema, convert_records

@@ -68,8 +68,9 @@ void declare_sync_policies(OptionSet& set, CommandOptions& options) {
   declare_change_policy(set, options);
   set.add_strings({"--end-exclusion", "GLOB", "Remove a recorded --exclude"},
                   sync.ended_exclusions);
-  set.add_size({"--verify-bytes", "SIZE", "Read this much of the earlier outputs (default 256MiB)"},
-               sync.verified_bytes, 0);
+  set.add_size(
+      {"--verify-bytes", "SIZE", "Read this much of the earlier outputs (default: up to 256MiB)"},
+      sync.verified_bytes, 0);
   declare_dataset_settings(set, options);
   set.add_strings(
       {"--forget-mount", "DIR", "Stop waiting for an input mount that is gone for good"},

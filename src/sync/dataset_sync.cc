@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/refusal_reason.h"
+#include "base/sizes.h"
+#include "base/units.h"
 #include "console/console.h"
 #include "dataset/adoption.h"
 #include "dataset/lease.h"
@@ -44,6 +46,17 @@ Status check_root_is_empty(const std::string& root_url) {
                          "output={} is neither a dataset nor empty: it holds {}; choose another "
                          "directory, or adopt its outputs with `dataset init`",
                          root_url, entries[0].file.url);
+}
+
+// The full share takes most of the CPU time of a late file's sync, so syncs in quick succession
+// divide it. See journal/month-benchmark.md.
+uint64_t choose_verified_bytes(const SyncOptions& options, const proto::DatasetSnapshot& snapshot) {
+  constexpr uint64_t kMinBytes = 16 * kMiB;
+  constexpr uint64_t kHourlyBytes = 256 * kMiB;
+  constexpr int64_t kHourMs = std::chrono::milliseconds(std::chrono::hours(1)).count();
+  const int64_t age_ms = std::clamp<int64_t>(get_unix_ms() - snapshot.unix_ms(), 0, kHourMs);
+  return options.verified_bytes.value_or(
+      options.is_watching ? kHourlyBytes : std::max(kMinBytes, kHourlyBytes * age_ms / kHourMs));
 }
 
 class DatasetSync {
@@ -97,6 +110,7 @@ class DatasetSync {
       RS_ASSIGN_OR_RETURN(log_, std::move(log));
       planned_snapshot_ = log_->get_snapshot();
     }
+    verified_bytes_ = choose_verified_bytes(options_, planned_snapshot_);
     apply_settings(options_, *planned_snapshot_.mutable_settings());
     if (options_.is_dry_run || (is_new && !options_.night)) return {};
     RS_ASSIGN_OR_RETURN(log_, dataset::adopt_outputs(options_.root_url, make_adoption_options()));
@@ -154,7 +168,10 @@ class DatasetSync {
                          : "selected "),
           kReasonNoFiles);
     }
-    for (PartitionTarget& target : targets_) RS_RETURN_IF_ERROR(check_target(target));
+    for (PartitionTarget& target : targets_) {
+      target.is_watched = options_.is_watching;
+      RS_RETURN_IF_ERROR(check_target(target));
+    }
     return {};
   }
 
@@ -251,6 +268,16 @@ class DatasetSync {
            partition != nullptr && dataset::count_pending_files(*partition) > 0;
   }
 
+  Status find_delayed_error(PartitionTarget target) const {
+    const auto attempt = options_.delayed_attempts.find(target.name);
+    if (attempt == options_.delayed_attempts.end()) return {};
+    target.is_only_listed = true;
+    FileCache cache;
+    RS_ASSIGN_OR_RETURN(const PartitionPlan plan, plan_target(options_.root_url, get_snapshot(),
+                                                              target, cache, stop_.get_token()));
+    return plan.listing_hash == attempt->second.listing_hash ? attempt->second.error : Status();
+  }
+
   // Returns false if it has stopped early.
   bool sync_targets(bool is_second_pass) {
     for (size_t index = 0; index < targets_.size(); ++index) {
@@ -259,9 +286,7 @@ class DatasetSync {
       if (is_second_pass && !needs_second_pass(result)) continue;
       result.status = stop_.get_stop_reason();
       result.has_unknown_job = !result.status.ok();
-      if (options_.delayed_errors.contains(target.name)) {
-        result.status.Update(options_.delayed_errors.at(target.name));
-      }
+      result.status.Update(find_delayed_error(target));
       result.status.Update(check_target_mounts(target, get_snapshot()));
       if (result.status.ok() && options_.is_dry_run) {
         FileCache cache;
@@ -298,7 +323,7 @@ class DatasetSync {
     if (!log_ || std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
       return {};
     const bool reads_records = !options_.is_dry_run && !options_.checks_only_damaged_outputs;
-    OutputCheckOptions options{.verified_bytes = reads_records ? options_.verified_bytes : 0,
+    OutputCheckOptions options{.verified_bytes = reads_records ? verified_bytes_ : 0,
                                .records_damage = !options_.is_dry_run};
     for (size_t index = 0; index < targets_.size(); ++index) {
       if (needs_output_check(targets_[index])) options.partition_names.insert(targets_[index].name);
@@ -350,6 +375,7 @@ class DatasetSync {
       planned_snapshot_;  // With the command's settings, until they are recorded.
   std::vector<PartitionTarget> targets_;
   std::vector<std::string> current_templates_;
+  uint64_t verified_bytes_ = 0;
   SyncResult result_;
 };
 

@@ -23,12 +23,12 @@ class RetrySchedule {
   explicit RetrySchedule(std::chrono::milliseconds interval)
       : first_backoff_(std::min(interval, kMaxRetryDelay), kMaxRetryDelay) {}
 
-  std::map<std::string, Status> list_delayed_errors(Clock::time_point now) const {
-    std::map<std::string, Status> errors;
+  std::map<std::string, FailedAttempt> list_delayed_attempts(Clock::time_point now) const {
+    std::map<std::string, FailedAttempt> attempts;
     for (const auto& [name, retry] : retries_) {
-      if (now < retry.time) errors[name] = retry.error;
+      if (now < retry.time) attempts[name] = retry.attempt;
     }
-    return errors;
+    return attempts;
   }
 
   void add_result(const PartitionResult& result, Clock::time_point start_time) {
@@ -37,7 +37,7 @@ class RetrySchedule {
     } else if (result.action != PartitionResult::Action::kNone) {
       Retry& retry = retries_.try_emplace(result.name, Retry{first_backoff_}).first->second;
       retry.time = start_time + retry.backoff.take_delay();
-      retry.error = result.status;
+      retry.attempt = {result.status, result.listing_hash};
     }
   }
 
@@ -45,7 +45,7 @@ class RetrySchedule {
   struct Retry {
     Backoff backoff;
     Clock::time_point time;
-    Status error;
+    FailedAttempt attempt;
   };
 
   const Backoff first_backoff_;
@@ -62,12 +62,13 @@ bool is_refusal(const Status& status) {
 Status watch_dataset(SyncOptions options, const ClusterOptions& cluster_options,
                      std::chrono::milliseconds interval, client::SignalStopSource& stop,
                      const RoundReporter& report_round) {
+  options.is_watching = true;
   RetrySchedule retries(interval);
   Clock::time_point output_check_time = Clock::now();
   while (true) {
     const Clock::time_point start_time = Clock::now();
     console::start_diagnostic_round();
-    options.delayed_errors = retries.list_delayed_errors(start_time);
+    options.delayed_attempts = retries.list_delayed_attempts(start_time);
     options.checks_only_damaged_outputs = start_time < output_check_time;
     const Result<SyncResult> result = sync_dataset(options, cluster_options, stop);
     if (!stop.get_stop_reason().ok()) return {};

@@ -167,6 +167,19 @@ absl::flat_hash_set<uint64_t> hash_listed_urls(const PartitionListing& listing) 
   return hashes;
 }
 
+uint64_t hash_listing(const PartitionListing& listing) {
+  const std::hash<std::string> hash_text;
+  uint64_t hash = hash_text(get_message(listing.input.refusal));
+  for (const proto::InputFile& file : listing.input.files) hash += dataset::hash_file_version(file);
+  for (const PendingFile& pending : listing.unchanged_pending_files) {
+    hash += dataset::hash_file_version(pending.file());
+  }
+  for (const proto::BadFile& file : listing.input.provenance.bad_files()) {
+    hash += hash_text(file.message());
+  }
+  return hash;
+}
+
 Status read_files(std::span<const proto::InputFile> files, const proto::JobRequest& request,
                   FileCache& cache, const std::stop_token& stop_token) {
   std::vector<proto::InputFile> unread_files;

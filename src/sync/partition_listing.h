@@ -47,4 +47,7 @@ absl::flat_hash_set<uint64_t> hash_listed_urls(const PartitionListing& listing);
 Status read_files(std::span<const proto::InputFile> files, const proto::JobRequest& request,
                   FileCache& cache, const std::stop_token& stop_token);
 
+// Changes if a file that is no source yet arrives, changes or leaves. Valid in this process.
+uint64_t hash_listing(const PartitionListing& listing);
+
 }  // namespace rangesort::sync

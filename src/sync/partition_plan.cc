@@ -52,6 +52,8 @@ class PartitionPlanner {
 
   Result<PartitionPlan> make_plan() && {
     RS_RETURN_IF_ERROR(list_input());
+    plan_.listing_hash = hash_listing(listing_);
+    if (target_.is_only_listed) return std::move(plan_);
     if (target_.is_preparation) {
       plan_.unsorted_file_count =
           is_first_ && !target_.precedes_start ? listing_.input.files.size() : 0;

@@ -39,6 +39,8 @@ struct PartitionTarget {
   bool replaces_changed_files = false;
   bool submits_refused_input = false;  // The coordinator then shows the refusal, and alerts.
   bool needs_job = false;              // Even if no file is unsorted.
+  bool is_only_listed = false;         // Its plan has only listing_hash.
+  bool is_watched = false;             // A later round takes what this one leaves.
   bool is_only_withdrawal = false;     // Late files stay pending.
 };
 

@@ -5,6 +5,7 @@
 #include "base/fault_injection.h"
 #include "base/random_id.h"
 #include "base/refusal_reason.h"
+#include "base/units.h"
 #include "console/console.h"
 #include "dataset/claim_builder.h"
 #include "dataset/lease.h"
@@ -26,6 +27,9 @@ using dataset::Changes;
 constexpr int kMaxJobCount = 5;
 // Each other step follows another writer's entry, or the change of a file.
 constexpr int kMaxStepCount = 200;
+
+// Far above the time from a command's `begin` to its job's acceptance.
+constexpr std::chrono::milliseconds kSubmissionTimeout = std::chrono::seconds(30);
 
 bool is_unknown(const Status& status) {
   return console::get_exit_status(status) == console::ExitStatus::kUnknown;
@@ -88,6 +92,7 @@ class PartitionSync {
       RS_RETURN_IF_ERROR(settle_foreign_transaction());
       if (const proto::Transaction* const own = find_open_transaction()) open = *own;
     }
+    if (open && may_await_submission(*open)) return true;
     PartitionTarget target = open ? add_open_work(target_, *open) : target_;
     target.submits_refused_input = target.is_primary && !cluster_.is_local();
     target.needs_job = std::exchange(needs_job_, false);
@@ -104,7 +109,14 @@ class PartitionSync {
       return false;
     }
     if (!plan.table.rows().empty()) plan.transaction.reset();
-    if (plan.transaction) RS_RETURN_IF_ERROR(identify_transaction(open, *plan.transaction));
+    if (plan.transaction) {
+      const Status status = identify_transaction(open, *plan.transaction);
+      if (result_.has_unknown_job && !stop_token_.stop_requested()) {
+        record_unsorted_files(std::move(plan), status).IgnoreError();
+        return status;
+      }
+      RS_RETURN_IF_ERROR(status);
+    }
     RS_ASSIGN_OR_RETURN(const bool is_recorded, record_plan(plan, /*begins=*/!open));
     if (!is_recorded) return false;
     result_.add_plan(plan);
@@ -117,6 +129,25 @@ class PartitionSync {
     }
     RS_RETURN_IF_ERROR(run_transaction(plan));
     return false;
+  }
+
+  // Another command may be between its `begin` and its submission, which a watch would often hit.
+  bool may_await_submission(const proto::Transaction& open) const {
+    return target_.is_watched && !cluster_.is_local() &&
+           std::abs(get_unix_ms() - open.begin_unix_ms()) < kSubmissionTimeout.count() &&
+           !dataset::has_lease_expired(log_.get_root_url(), open).value_or(false);
+  }
+
+  // Without a cluster no transaction begins, but the log shows what the partition lacks.
+  Status record_unsorted_files(PartitionPlan plan, const Status& cause) {
+    plan.transaction.reset();
+    const proto::Partition* const partition =
+        dataset::find_partition(log_.get_snapshot(), target_.name);
+    if (partition == nullptr) {
+      *plan.pending.add_added() = dataset::make_pending_url(
+          plan.job_request->input_urls(0), proto::PendingFile::MISSED, get_message(cause));
+    }
+    return record_plan(plan, /*begins=*/false).status();
   }
 
   void print_notices(const PartitionPlan& plan) {
@@ -397,6 +428,7 @@ void PartitionResult::add_plan(const PartitionPlan& plan) {
   if (planned > Action::kRecord) sorted_file_count += plan.unsorted_file_count;
   action = std::max(action, planned);
   has_input |= plan.has_input;
+  listing_hash = plan.listing_hash;
   withdrawn_urls = plan.withdrawn_urls;
   deleted_paths = plan.deleted_paths;
 }

@@ -22,6 +22,7 @@ struct PartitionResult {
   Action action = Action::kNone;
   size_t sorted_file_count = 0;  // As planned.
   bool has_input = false;
+  uint64_t listing_hash = 0;
   std::vector<std::string> withdrawn_urls;
   std::set<std::string> deleted_paths;
   std::vector<proto::JobStatus> jobs;

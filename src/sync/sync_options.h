@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/sizes.h"
 #include "base/status.h"
 #include "client/job_options.h"
 #include "proto/dataset.pb.h"
@@ -20,6 +19,12 @@ struct Night {
   // The patterns of the configuration file. Those of the command line apply to this night alone.
   client::JobOptions configured_job;
   bool has_own_sources = false;  // Its input has no date, so it may be cumulative.
+};
+
+// The outcome of a partition's last attempt.
+struct FailedAttempt {
+  Status error;
+  uint64_t listing_hash = 0;
 };
 
 struct SyncOptions {
@@ -40,13 +45,15 @@ struct SyncOptions {
   std::optional<proto::CorrectionMethod> correction_method;
   std::optional<int64_t> expected_interval_ms;
   std::optional<int64_t> retention_ms;
-  uint64_t verified_bytes = 256 * kMiB;  // Of earlier outputs; see check_outputs.
+  std::optional<uint64_t> verified_bytes;  // Of earlier outputs; see check_outputs.
   bool is_dry_run = false;
 
+  bool is_watching = false;
   // What the earlier rounds of --watch have found.
   std::string dataset_id;  // A root without this dataset is unavailable, and gets no new one.
-  std::map<std::string, Status> delayed_errors;  // These partitions keep their errors, unlisted.
-  bool checks_only_damaged_outputs = false;      // Of the partitions with a `damaged` entry.
+  // By partition. They are not repeated unless its listing has changed.
+  std::map<std::string, FailedAttempt> delayed_attempts;
+  bool checks_only_damaged_outputs = false;  // Of the partitions with a `damaged` entry.
 };
 
 }  // namespace rangesort::sync

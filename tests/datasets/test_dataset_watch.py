@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from support.nights import DAYS, Nights
+from support.nights import DAYS, Nights, make_large_scans
 from support.process import wait_until
 
 FIRST, SECOND = DAYS[:2]
@@ -101,6 +101,35 @@ def test_refused_partition_is_retried_less_and_less_often(nights):
                            for partition in nights.get_status()["partitions"]), "it is sorted")
     assert process.terminate() == 0
     nights.check_complete()
+
+
+def test_failed_job_is_repeated_as_soon_as_its_input_changes(nights):
+    records = nights.deliver_file(f"{FIRST}/a.dat.gz", make_large_scans(), cut_bytes=9)
+    watch = Watch(nights, "--json")
+    attempt_counts = []
+    # An attempt is followed by 5 rounds without one only once the delays have grown.
+    watch.run_until(lambda: attempt_counts.append(watch.process.read_log().count("writing output"))
+                    or any(result["error"] for result in watch.list_results())
+                    and len(attempt_counts) > 5 and attempt_counts[-6] == attempt_counts[-1])
+    nights.expected_files["a"] = nights.deliver_file(f"{FIRST}/a.dat.gz", records)
+    watch.run_round()
+    nights.check_complete()
+    watch.stop()
+
+
+def test_watch_leaves_a_transaction_whose_job_is_about_to_be_submitted(nights):
+    nights.sort_new_files(f"{FIRST}/a.dat")
+    watch = Watch(nights, "--changed-files", "replace")
+    nights.add_files(f"{FIRST}/b.dat")
+    command = nights.start_sync(faults="dataset.after_begin=stop@1")
+    command.wait_for_pause()
+    version = nights.get_version()
+    watch.run_round()
+    assert nights.get_version() == version
+    command.resume()
+    assert command.wait_for_exit() == 0
+    nights.check_complete()
+    watch.stop()
 
 
 def test_signal_during_a_job_leaves_the_job_to_the_cluster(cluster):

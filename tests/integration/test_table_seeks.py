@@ -95,7 +95,7 @@ def test_seek_in_csv_keeps_nulls_and_signed_integers(cluster):
         scan(key.is_null() | (key == "absent")), scan(key.isin(["hub", "d7"]))]""")
     assert (failures, nulls[0]) == ([], 1) and 0 < row_count == read_count
 
-    cluster.storage.write_file("signed.csv", b"number,note\n+007,a\n-7,b\n7,c\n,d\n")
+    cluster.storage.write_file("signed.csv", b"number,note\n+007,a\n-7,b\n 7 ,c\n,d\n")
     url = cluster.storage.get_url("signed")
     cluster.run_command("submit", *cluster.get_coordinator_option(), "--key", "number:int",
                         "--input", cluster.storage.get_url("signed.csv"), "--output", url)

@@ -21,7 +21,7 @@ function hasProblem({state, problems}) {
 // Returns the path of the job's partition below the dataset's root, or null.
 function findPartitionName(dataset, job) {
   if (!job.output.startsWith(`${dataset.url}/`)) return null;
-  return job.output.slice(dataset.url.length + 1).replace(/-(late|revision|compacted)-\d+$/, '');
+  return job.output.slice(dataset.url.length + 1).replace(/-(late|revision)-\d+$/, '');
 }
 
 // A job's lists of files end at its commit. The log knows whether its partition still lacks any.
@@ -38,10 +38,11 @@ function listPartitions(dataset, jobs) {
   const partitionsByName = new Map(dataset.partitions.map((partition) => [partition.name, partition]));
   const loggedNames = new Set(partitionsByName.keys());
   const oldestName = dataset.partition_count > loggedNames.size ? dataset.partitions[0].name : '';
-  for (const job of jobs.filter((job) => isUnfinished(job) || job.state === 'prepared')) {
+  for (const job of jobs.filter(({state}) => state !== 'succeeded')) {
     const name = findPartitionName(dataset, job);
     if (name === null || name < oldestName || loggedNames.has(name)) continue;
-    const problems = job.phase === 'done' ? ['no output: its preparation has expired; run `dataset sync`'] : [];
+    const problems = isUnfinished(job) || job.state === 'prepared' ? [] :
+      ['no output: its preparation has failed, has expired or was cancelled; run `dataset sync`'];
     partitionsByName.set(name, {name, state: problems.length > 0 ? 'incomplete' : job.state,
       record_count: 0, pending_file_count: 0, problems, causes: []});
   }
