@@ -32,6 +32,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [dataset-sync](dataset-sync.md): what `dataset sync` decides itself, and what it leaves to a job.
 - [dataset-correction-chains](dataset-correction-chains.md): corrections that meet other changes.
 - [moved-inputs](moved-inputs.md): an input moves only by a declaration.
+- [change-feed](change-feed.md): the change feed, tags, key lists and seeks in `open_table`.
+- [nights-on-the-status-page](nights-on-the-status-page.md): the faults of the status page that an operator found.
 - [dataset-job-cleanup](dataset-job-cleanup.md): the cleanup of a dataset's job.
 
 ## Sorting on one worker
