@@ -112,8 +112,9 @@ RS_AVX2 bool ContiguousKey::write_entries(std::span<uint64_t> entries, SliceRows
   return _mm256_testc_si256(previous_words, words) == 0;
 }
 
-RS_AVX2 bool ContiguousKey::sort_group(std::span<uint64_t> entries, uint64_t* temporary,
-                                       RecordLocator locator) const {
+template <typename Locator>
+RS_AVX2_INLINE bool ContiguousKey::write_group_entries(std::span<uint64_t> entries,
+                                                       const Locator locator) const {
   const size_t load_offset = load_offset_;
   const __m256i reference = load_bytes(locator.get_record(entries.back()) + load_offset);
   __m256i differences{};
@@ -137,15 +138,24 @@ RS_AVX2 bool ContiguousKey::sort_group(std::span<uint64_t> entries, uint64_t* te
     if (std::exchange(written, selection) == selection) break;
     for (size_t index = 0; index < entries.size(); ++index) {
       if (index + kPrefetchDistance < entries.size()) {
-        locator.prefetch_entry(entries[index + kPrefetchDistance]);
+        prefetch_record(locator.get_record(entries[index + kPrefetchDistance]),
+                        locator.record_size);
       }
       const std::byte* const bytes = locator.get_record(entries[index]) + load_offset;
       differences |= load_bytes(bytes) ^ reference;
       entries[index] = extract_prefix(bytes, selection) | (entries[index] & locator.index_mask);
     }
   }
-  sort_entries_with_avx2(entries, temporary, (uint64_t{1} << kNarrowEntryBits) - 1);
   return free_bits >= 0;
+}
+
+RS_AVX2 bool ContiguousKey::sort_group(std::span<uint64_t> entries, uint64_t* temporary,
+                                       RecordLocator locator) const {
+  const bool is_final = locator.has_one_slice()
+                            ? write_group_entries(entries, OneSliceLocator(locator))
+                            : write_group_entries(entries, locator);
+  sort_entries_with_avx2(entries, temporary, (uint64_t{1} << kNarrowEntryBits) - 1);
+  return is_final;
 }
 
 RS_AVX2 size_t ContiguousKey::find_inversion_offset(std::span<const std::byte> records) const {

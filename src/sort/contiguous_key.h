@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "base/avx2.h"
 #include "sort/key_prefix.h"
 #include "sort/record_layout.h"
 #include "sort/record_locator.h"
@@ -42,6 +43,10 @@ class ContiguousKey {
   using LoadedBytes = std::array<uint8_t, kLoadBytes>;
 
   ContiguousKey() = default;
+
+  // As sort_group, without the sort.
+  template <typename Locator>
+  RS_AVX2_INLINE bool write_group_entries(std::span<uint64_t> entries, Locator locator) const;
 
   size_t record_size_ = 0;
   size_t load_offset_ = 0;

@@ -27,6 +27,23 @@ struct RecordLocator {
            (entry & position_mask) * record_size;
   }
   void prefetch_entry(uint64_t entry) const { prefetch_record(get_record(entry), record_size); }
+  bool has_one_slice() const { return index_mask == position_mask; }
+};
+
+// A RecordLocator that has_one_slice, in half of the instructions.
+struct OneSliceLocator {
+  explicit OneSliceLocator(const RecordLocator& locator)
+      : first_record(locator.slice_starts[0]),
+        record_size(locator.record_size),
+        index_mask(locator.index_mask) {}
+
+  const std::byte* get_record(uint64_t entry) const {
+    return first_record + (entry & index_mask) * record_size;
+  }
+
+  const std::byte* first_record;
+  size_t record_size;
+  uint64_t index_mask;
 };
 
 // Consecutive records of a slice. Near its end, prefetches continue at `next_slice`.
