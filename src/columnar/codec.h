@@ -31,9 +31,10 @@ struct Payload {
 bool decode_records(const Payload& payload, size_t first_row, MutableTable output,
                     std::span<std::byte> workspace);
 
-// Sets at least the first `prefix_bytes` of `record`. Requires: `payload` is valid.
-void decode_prefix(const Payload& payload, size_t row, size_t prefix_bytes, std::byte* record,
-                   std::span<std::byte> workspace);
+// Sets at least the first `prefix_bytes` of each row of `output`, from the records from
+// `first_row`. Requires: `payload` is valid.
+void decode_prefixes(const Payload& payload, size_t first_row, size_t prefix_bytes,
+                     MutableTable output, std::span<std::byte> workspace);
 
 // Writes a payload with `row_count` of the records from `first_row`, mostly by copying their bits.
 // Returns its size, or 0 if it exceeds `output`. Requires: `payload` is valid.

@@ -401,11 +401,10 @@ bool decode_records(const Payload& payload, size_t first_row, MutableTable outpu
          reader.is_at_end();
 }
 
-void decode_prefix(const Payload& payload, size_t row, size_t prefix_bytes, std::byte* record,
-                   std::span<std::byte> workspace) {
+void decode_prefixes(const Payload& payload, size_t first_row, size_t prefix_bytes,
+                     MutableTable output, std::span<std::byte> workspace) {
   TableReader(payload.bytes)
-      .decode_table(payload.record_count, row, {record, payload.record_size, 1},
-                    NestedMemory(workspace), prefix_bytes);
+      .decode_table(payload.record_count, first_row, output, NestedMemory(workspace), prefix_bytes);
 }
 
 size_t slice_records(const Payload& payload, size_t first_row, size_t row_count,

@@ -31,6 +31,14 @@ FileRange limit_range(FileRange range, uint64_t max_bytes) {
 
 }  // namespace
 
+std::vector<sort::Cut> list_request_cuts(const proto::FetchRequest& request) {
+  std::vector<sort::Cut> cuts = sort::read_cut_messages(request.inner_cuts());
+  const proto::Interval& interval = request.interval();
+  if (interval.has_lower()) cuts.insert(cuts.begin(), sort::read_cut_message(interval.lower()));
+  if (interval.has_upper()) cuts.push_back(sort::read_cut_message(interval.upper()));
+  return cuts;
+}
+
 struct FetchResponse::ChunkBuilder {
   std::span<std::byte> free_space;
   std::span<std::byte> workspace;
@@ -106,13 +114,9 @@ struct FetchResponse::ChunkBuilder {
 };
 
 FetchResponse::FetchResponse(proto::FetchRequest request, DiskSweep& sweep)
-    : request_(std::move(request)),
-      sweep_(sweep),
-      inner_cuts_(sort::read_cut_messages(request_.inner_cuts())) {
-  if (request_.interval().has_lower())
-    lower_cut_ = sort::read_cut_message(request_.interval().lower());
-  if (request_.interval().has_upper())
-    upper_cut_ = sort::read_cut_message(request_.interval().upper());
+    : request_(std::move(request)), sweep_(sweep), cuts_(list_request_cuts(request_)) {
+  if (request_.interval().has_lower()) lower_cut_ = cuts_.front();
+  if (request_.interval().has_upper()) upper_cut_ = cuts_.back();
 }
 
 Result<FileRange> FetchResponse::estimate_file_range(const run::RunReader& reader,
@@ -144,21 +148,22 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
         return OpenSlice{.reader = reader, .file_range = range, .is_estimate = true};
       }
     }
+    // One search reads each block once for all cuts in it.
+    RS_ASSIGN_OR_RETURN(const std::vector<run::RunPosition> positions,
+                        reader->locate_cuts(cuts_, workspace, run::CutDensity::kSparse));
     RS_ASSIGN_OR_RETURN(
         const run::RunPosition lower,
-        lower_cut_ ? reader->locate_cut(*lower_cut_, workspace) : reader->get_begin_position());
+        lower_cut_ ? reader->resolve_position(positions.front()) : reader->get_begin_position());
     RS_ASSIGN_OR_RETURN(
         const run::RunPosition upper,
-        upper_cut_ ? reader->locate_cut(*upper_cut_, workspace) : reader->get_end_position());
+        upper_cut_ ? reader->resolve_position(positions.back()) : reader->get_end_position());
     if (mode == OpenMode::kVerify)
       RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
     OpenSlice slice{reader, run::get_run_slice(lower, upper)};
     if (slice.extent.record_count == 0) return slice;
     slice.file_range = {lower.block_begin.file_offset, upper.block_end.file_offset};
-    RS_ASSIGN_OR_RETURN(const auto positions,
-                        reader->locate_cuts(inner_cuts_, workspace, run::CutDensity::kSparse));
-    for (size_t index = 0; index < positions.size(); ++index) {
-      slice.window_ends[index] = positions[index].ordinal - lower.ordinal;
+    for (int index = 0; index < request_.inner_cuts_size(); ++index) {
+      slice.window_ends[index] = positions[index + (lower_cut_ ? 1 : 0)].ordinal - lower.ordinal;
     }
     return slice;
   };
@@ -176,7 +181,7 @@ FetchResponse::OpenSlice FetchResponse::start_next_slice(bool allow_disk_read,
   Result<OpenSlice> source = open_slice(request_.run_ids(next_run_index_), mode, workspace);
   if (source.ok() && source->is_estimate) return *std::move(source);
   PendingSlice& slice = slices_.emplace_back();
-  slice.part_bytes[kHeader] = get_slice_header_bytes(inner_cuts_.size());
+  slice.part_bytes[kHeader] = get_slice_header_bytes(request_.inner_cuts_size());
   SliceHeader& header = slice.header;
   header.run_id = request_.run_ids(next_run_index_++);
   header.keep_alive = request_.keep_alive();

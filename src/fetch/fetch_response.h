@@ -32,11 +32,14 @@ struct ChunkOptions {
 
 inline constexpr uint64_t kMaxFileRangeBytes = kMiB;
 
+// Returns any lower cut, the inner cuts, and any upper cut.
+std::vector<sort::Cut> list_request_cuts(const proto::FetchRequest& request);
+
 // Produces the response to one request. Between calls it holds no buffer and no open file: bytes
 // that a socket did not accept are produced again. Reports lost runs to the RunSource.
 class FetchResponse {
  public:
-  // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts, which increase.
+  // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts, and its cuts increase.
   FetchResponse(proto::FetchRequest request, DiskSweep& sweep);
 
   size_t get_slice_count() const { return request_.run_ids_size(); }
@@ -89,7 +92,7 @@ class FetchResponse {
   RunSource& runs_ = sweep_.get_runs();
   std::optional<sort::Cut> lower_cut_;
   std::optional<sort::Cut> upper_cut_;
-  const std::vector<sort::Cut> inner_cuts_;
+  const std::vector<sort::Cut> cuts_;  // From list_request_cuts.
   int next_run_index_ = 0;
   std::vector<PendingSlice> slices_;
   uint64_t consumed_bytes_ = 0;  // Of the first of `slices_`.

@@ -8,7 +8,6 @@
 #include "base/threads.h"
 #include "fetch/fetch_limits.h"
 #include "net/socket.h"
-#include "sort/cut_message.h"
 
 namespace rangesort::fetch {
 namespace {
@@ -194,7 +193,7 @@ Status FetchServingThread::read_request(Connection& connection) {
   if (!request.ParseFromString(*payload) || request.worker_id() != worker_id_ ||
       request.run_ids().empty() || std::cmp_greater(request.run_ids_size(), kMaxRunsPerRequest) ||
       std::cmp_greater_equal(request.inner_cuts_size(), kMaxWindowsPerRequest) ||
-      !std::ranges::is_sorted(sort::read_cut_messages(request.inner_cuts()))) {
+      !std::ranges::is_sorted(list_request_cuts(request))) {
     return make_error(StatusCode::kInvalidArgument,
                       "invalid fetch request: worker_id={} run_count={} inner_cut_count={}",
                       request.worker_id(), request.run_ids_size(), request.inner_cuts_size());

@@ -254,8 +254,22 @@ const std::byte* BlockReader::read_record(uint64_t ordinal, size_t prefix_bytes)
   const uint64_t row = ordinal - address_.first_ordinal;
   RS_CHECK(row < header_.record_count);
   if (header_.codec != BlockCodec::kFast) return &payload_[row * record_size_];
-  columnar::decode_prefix(get_columns(), row, prefix_bytes, record_buffer_.data(), workspace_);
-  return record_buffer_.data();
+  decode_prefixes(ordinal, ordinal + 1, prefix_bytes);
+  return &record_buffer_[(ordinal - decoded_.begin_ordinal) * record_size_];
+}
+
+void BlockReader::decode_prefixes(uint64_t begin_ordinal, uint64_t end_ordinal,
+                                  size_t prefix_bytes) {
+  const bool is_decoded = decoded_.begin_ordinal <= begin_ordinal &&
+                          end_ordinal <= decoded_.end_ordinal &&
+                          prefix_bytes <= decoded_.prefix_bytes;
+  if (header_.codec != BlockCodec::kFast || is_decoded) return;
+  const uint64_t first_row = begin_ordinal - address_.first_ordinal;
+  const uint64_t row_count = end_ordinal - begin_ordinal;
+  RS_CHECK(first_row < header_.record_count && row_count <= header_.record_count - first_row);
+  columnar::decode_prefixes(get_columns(), first_row, prefix_bytes,
+                            {record_buffer_.data(), record_size_, row_count}, workspace_);
+  decoded_ = {begin_ordinal, end_ordinal, prefix_bytes};
 }
 
 std::span<const std::byte> BlockReader::get_bytes() const {

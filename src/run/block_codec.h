@@ -105,6 +105,8 @@ class BlockReader {
 
   // The first `prefix_bytes` of the record are valid until the next call of any method.
   const std::byte* read_record(uint64_t ordinal, size_t prefix_bytes = SIZE_MAX);
+  // Prepares calls of read_record for these records. 64 of them take as long as two such calls.
+  void decode_prefixes(uint64_t begin_ordinal, uint64_t end_ordinal, size_t prefix_bytes);
 
   // Returns all records, which stay valid like the reader. Requires: `record_size` is 1.
   std::span<const std::byte> get_bytes() const;
@@ -122,6 +124,11 @@ class BlockReader {
   std::span<const std::byte> payload_;  // The records, unless the codec is BlockCodec::kFast.
   std::span<const std::byte> source_offsets_;
   std::span<std::byte> record_buffer_;
+  struct {
+    uint64_t begin_ordinal = 0;
+    uint64_t end_ordinal = 0;
+    size_t prefix_bytes = 0;
+  } decoded_;  // What record_buffer_ has of a block of BlockCodec::kFast.
   std::span<std::byte> workspace_;
 };
 

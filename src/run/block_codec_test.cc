@@ -105,6 +105,10 @@ TEST(BlockReaderTest, ReadsAndSlicesBlocksOfEveryCodec) {
     const uint64_t ordinal = address.first_ordinal + first_row;
     const auto expected =
         std::span(records).subspan(first_row * record_size, row_count * record_size);
+    if (random() % 2 == 0) {
+      reader.decode_prefixes(ordinal - random() % (first_row + 1), ordinal + row_count,
+                             random() % 2 == 0 ? 1 : SIZE_MAX);
+    }
     EXPECT_TRUE(std::ranges::equal(std::span(reader.read_record(ordinal), record_size),
                                    expected.first(record_size)));
     Bytes slice(run::kBlockHeaderBytes + expected.size());

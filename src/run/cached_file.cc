@@ -1,8 +1,11 @@
 #include "run/cached_file.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <utility>
 
 #include "base/page_cache.h"
 
@@ -45,6 +48,15 @@ bool CachedFile::is_cached(FileRange range) {
     uses_read_cache_ = true;
   }
   return cache_->contains_range(file_id_, range);
+}
+
+bool CachedFile::try_read_page_cache(uint64_t offset, std::span<std::byte> output) {
+  if (cache_ == nullptr || uses_read_cache_) return false;
+  const iovec target = {output.data(), output.size()};
+  const ssize_t size_bytes = ::preadv2(descriptor_, &target, 1, offset, RWF_NOWAIT);
+  // The call has started to read the absent pages, so a later test would find them cached.
+  if (size_bytes < 0 && errno == EAGAIN) uses_read_cache_ = true;
+  return std::cmp_equal(size_bytes, output.size());
 }
 
 Status CachedFile::read_range(uint64_t offset, std::span<std::byte> output) const {

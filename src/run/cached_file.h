@@ -37,6 +37,10 @@ class CachedFile {
   // Never waits for a disk. Returns true if there is no ReadCache, or the file system cannot tell.
   bool is_cached(FileRange range);
 
+  // As is_cached and read_range together, in one system call. Returns false without an answer if
+  // any other state or an error needs those two.
+  bool try_read_page_cache(uint64_t offset, std::span<std::byte> output);
+
   // As read_fully. Reads exactly the given bytes from the disk if they are not cached.
   Status read_range(uint64_t offset, std::span<std::byte> output) const;
 

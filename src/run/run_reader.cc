@@ -34,6 +34,14 @@ RunPosition make_position(const BlockBoundary& boundary) {
   return {boundary.ordinal, boundary, boundary};
 }
 
+uint32_t find_key_end(const sort::RecordLayout& layout) {
+  uint32_t end = 0;
+  for (const sort::KeyField& field : layout.get_fields()) {
+    end = std::max(end, field.offset + field.length);
+  }
+  return end;
+}
+
 // Returns the size of the row that starts the bytes of a block, or 0 unless it exceeds them.
 size_t measure_long_row(std::span<const std::byte> bytes) {
   const sort::Row row(bytes.data());
@@ -75,12 +83,21 @@ struct RunReader::OpenBlock {
                                       ordinal, cut);
   }
 
+  // Returns the indexes of the records within an index's `stride` around `ordinal`, which are then
+  // fast to compare.
+  boost::integer_range<size_t> decode_keys_near(const sort::RecordFormat& format, uint64_t ordinal,
+                                                uint64_t stride) {
+    if (format.has_rows()) return boost::irange(get_record_count());
+    const uint64_t first =
+        std::clamp(ordinal - std::min(ordinal, stride / 2), begin.ordinal, end.ordinal - 1);
+    const uint64_t last = std::clamp(ordinal + stride / 2 + 1, first, end.ordinal - 1);
+    reader.decode_prefixes(first, last + 1, find_key_end(format.get_layout()));
+    return boost::irange<size_t>(first - begin.ordinal, last + 1 - begin.ordinal);
+  }
+
   // Returns a record in which only the key's fields are valid.
   const std::byte* read_key_fields(const sort::RecordLayout& layout, uint64_t ordinal) {
-    uint32_t end = 0;
-    for (const sort::KeyField& field : layout.get_fields())
-      end = std::max(end, field.offset + field.length);
-    return reader.read_record(ordinal, end);
+    return reader.read_record(ordinal, find_key_end(layout));
   }
 };
 
@@ -88,6 +105,7 @@ struct RunReader::CutSearch {
   const sort::Cut* cut;
   size_t partition_index;
   RunPosition* position;
+  uint64_t estimated_ordinal = 0;  // Only for records of fixed width.
 };
 
 RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper) {
@@ -260,6 +278,7 @@ Status RunReader::load_cut_index() const {
 Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {
   const FileRange range = {file_offset, file_offset + output.size()};
   if (file_offset < footer_.index_offset) {
+    if (cached_file_.try_read_page_cache(file_offset, output)) return {};
     cached_file_.load_aligned_range(range);
   } else {
     cached_file_.load_index_range(range, footer_.index_offset);
@@ -461,6 +480,11 @@ Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cu
     const auto end = std::ranges::upper_bound(begin, searches.end(), begin->partition_index, {},
                                               &CutSearch::partition_index);
     RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(begin->partition_index));
+    for (CutSearch& search : std::span(begin, end)) {
+      if (plan_->format.has_rows() || bounds.first.ordinal >= bounds.second.ordinal) break;
+      RS_ASSIGN_OR_RETURN(search.estimated_ordinal,
+                          estimate_ordinal(*search.cut, bounds.first, bounds.second, workspace));
+    }
     RS_RETURN_IF_ERROR(search_blocks(bounds.first, bounds.second, {begin, end}, workspace));
     begin = end;
   }
@@ -524,8 +548,12 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
       inner_begin, searches.end(),
       [&](const CutSearch& search) { return !is_left(indexes.back(), search); });
   for (const CutSearch& search : std::span(inner_begin, inner_end)) {
+    auto candidates = block.decode_keys_near(plan_->format, search.estimated_ordinal,
+                                             get_indexed_ordinals().stride);
+    if (!is_left(candidates.front(), search) || is_left(candidates.back(), search))
+      candidates = indexes;
     const size_t left_count = *std::partition_point(
-        indexes.begin(), indexes.end(), [&](size_t index) { return is_left(index, search); });
+        candidates.begin(), candidates.end(), [&](size_t index) { return is_left(index, search); });
     *search.position = {block.get_ordinal(left_count), block.begin, block.end};
   }
   RS_RETURN_IF_ERROR(search_blocks(begin, block.begin, {searches.begin(), inner_begin}, workspace));
