@@ -267,6 +267,10 @@ std::span<const Command> get_commands() {
        declare_nightly, run_nightly},
       {"dataset withdraw", "Take the records of input files out of a dataset",
        "sorted --file scans/2027-03-01/depot-7.dat.gz", declare_withdraw, run_withdraw},
+      {"dataset compact", "Merge the outputs of each partition into one, without retracted records",
+       "sorted --partition '2027-03-*'", declare_compact, run_compact},
+      {"dataset export", "Merge one version of partitions into a standalone output",
+       "sorted --partition '2027-03-*' --output months/2027-03", declare_export, run_export},
   });
   return commands;
 }

@@ -37,6 +37,10 @@ struct DatasetOptions {
   std::optional<int64_t> retention_ms;
   std::string tag_name;
   bool deletes_tag = false;
+  // These are for `compact` and `export`.
+  int32_t merge_priority = -1;
+  std::optional<proto::Compression> compression;
+  bool is_strict = false;
 };
 
 struct ReadOptions {

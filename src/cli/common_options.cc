@@ -88,6 +88,15 @@ void declare_timeout(OptionSet& set, CommandOptions& options) {
                 options.client.timeout, parse_duration);
 }
 
+void declare_range_count(OptionSet& set, CommandOptions& options) {
+  CLI::Option* ranges = set.add_integer(
+      {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
+      options.job.range_count, 1, UINT32_MAX);
+  set.add_size({"--range-size", "SIZE", "Target size of an output file, before compression"},
+               options.job.range_size_bytes, 1)
+      ->excludes(ranges);
+}
+
 void declare_job(OptionSet& set, CommandOptions& options) {
   client::JobOptions& job = options.job;
   set.add_strings({"--input", "URL", "File, directory or glob: a path or s3://bucket/prefix"},
@@ -154,12 +163,7 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   "Durable space for runs, used for a drain, while workers\n"
                   "keep being lost, or when scratch is short"},
                  job.run_storage_url);
-  CLI::Option* ranges = set.add_integer(
-      {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
-      job.range_count, 1, UINT32_MAX);
-  set.add_size({"--range-size", "SIZE", "Target size of an output file, before compression"},
-               job.range_size_bytes, 1)
-      ->excludes(ranges);
+  declare_range_count(set, options);
   set.add_value(
       {"--deadline", "DURATION|TIMESTAMP", "Warn if the job will end later; never cancels"},
       job.deadline_unix_ms,

@@ -20,6 +20,7 @@ void declare_client(OptionSet& set, CommandOptions& options);
 void declare_timeout(OptionSet& set, CommandOptions& options);
 void declare_connection_config(OptionSet& set, CommandOptions& options);
 void declare_job(OptionSet& set, CommandOptions& options);
+void declare_range_count(OptionSet& set, CommandOptions& options);  // --ranges and --range-size.
 // Returns --scratch.
 CLI::Option* declare_worker_resources(OptionSet& set, CommandOptions& options,
                                       const std::string& scratch_default);

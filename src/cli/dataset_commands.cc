@@ -161,8 +161,14 @@ Names abort_transactions(Log& log, const CommandOptions& options) {
                       dataset::select_partitions(snapshot, options.dataset.partition_glob));
   std::vector<std::string> names;
   for (const proto::Partition* partition : partitions) {
-    const proto::Transaction* const open =
-        dataset::find_open_transaction(snapshot, partition->name());
+    const proto::Transaction* const compaction =
+        dataset::find_open_compaction(snapshot, partition->name());
+    const proto::Transaction* open = dataset::find_open_transaction(snapshot, partition->name());
+    if (open == nullptr) {
+      open = compaction;
+    } else if (compaction != nullptr) {
+      RS_RETURN_IF_ERROR(dataset::abort_transaction(log, compaction->transaction_id()));
+    }
     if (open == nullptr) continue;
     RS_RETURN_IF_ERROR(dataset::abort_transaction(log, open->transaction_id()));
     const proto::DatasetOutput* const output = dataset::find_live_output(

@@ -11,6 +11,10 @@
 #include "base/text_file.h"
 #include "cli/common_options.h"
 #include "cli/dataset_commands.h"
+#include "monitoring/status_json.h"
+#include "proto/output_file.h"
+#include "sync/compaction.h"
+#include "sync/dataset_export.h"
 #include "sync/dataset_watch.h"
 #include "sync/input_templates.h"
 #include "sync/nightly_layout.h"
@@ -189,6 +193,28 @@ Status watch_dataset(sync::SyncOptions sync, std::chrono::milliseconds interval,
                              report_round);
 }
 
+void declare_merge(OptionSet& set, CommandOptions& options) {
+  set.add_url({"ROOT", "", "The dataset's directory"}, options.dataset.root_url)->required();
+  set.add_literal_string({"--partition", "GLOB", "Only these partitions (default: all)"},
+                         options.dataset.partition_glob);
+  set.add_value({"--compression", "NAME", "none, zstd or columns (default: as the partitions)"},
+                options.dataset.compression, proto::parse_output_compression);
+  declare_range_count(set, options);
+  set.add_value({"--priority", "N", "A job with a higher one suspends it (default -1)"},
+                options.dataset.merge_priority, parse_priority);
+  declare_connection_config(set, options);
+  declare_timeout(set, options);
+  declare_client(set, options);
+  declare_local_cluster(set, options);
+}
+
+sync::MergeOptions make_merge_options(const CommandOptions& options) {
+  return {.compression = options.dataset.compression,
+          .range_count = options.job.range_count,
+          .range_size_bytes = options.job.range_size_bytes,
+          .priority = options.dataset.merge_priority};
+}
+
 Status name_variable(std::string_view name, const Status& status) {
   if (status.ok()) return {};
   return make_error(StatusCode::kInvalidArgument, "{}: {}", name, get_message(status));
@@ -341,6 +367,53 @@ Result<ExitStatus> run_withdraw(const CommandOptions& options) {
   if (result.sources.empty()) console::print_notice("the dataset has no records of these files");
   if (options.client.json) console::print_json(object);
   return sync::get_exit_status(result.sync);
+}
+
+void declare_compact(OptionSet& set, CommandOptions& options) { declare_merge(set, options); }
+
+Result<ExitStatus> run_compact(const CommandOptions& options) {
+  client::SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(
+      const sync::CompactionResult result,
+      sync::compact_partitions(options.dataset.root_url, options.dataset.partition_glob,
+                               make_merge_options(options), make_cluster_options(options), stop));
+  if (options.client.json) {
+    console::print_json({{"version", result.version}, {"compacted", result.partition_names}});
+  } else {
+    for (const std::string& name : result.partition_names)
+      console::print_output_line("compacted " + name);
+    console::print_output_line(fmt::format("version {}", result.version));
+  }
+  return ExitStatus::kSuccess;
+}
+
+void declare_export(OptionSet& set, CommandOptions& options) {
+  set.add_url({"--output", "URL", "Directory to create, outside the dataset"},
+              options.job.output_url)
+      ->required();
+  declare_version(set, options);
+  set.add_flag("--strict", "Refuse partitions that lack files", options.dataset.is_strict);
+  declare_merge(set, options);
+}
+
+Result<ExitStatus> run_export(const CommandOptions& options) {
+  client::SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(const sync::ExportResult result,
+                      sync::export_partitions({.root_url = options.dataset.root_url,
+                                               .partition_glob = options.dataset.partition_glob,
+                                               .version = options.dataset.version,
+                                               .output_url = options.job.output_url,
+                                               .is_strict = options.dataset.is_strict,
+                                               .merge = make_merge_options(options)},
+                                              make_cluster_options(options), stop));
+  if (options.client.json) {
+    nlohmann::ordered_json object = result.job;
+    object["version"] = result.version;
+    console::print_json(object);
+  } else {
+    console::print_output_line(fmt::format("version {}", result.version));
+  }
+  return ExitStatus::kSuccess;
 }
 
 }  // namespace rangesort::cli

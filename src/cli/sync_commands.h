@@ -17,4 +17,10 @@ Result<console::ExitStatus> run_nightly(const CommandOptions& options);
 void declare_withdraw(OptionSet& set, CommandOptions& options);
 Result<console::ExitStatus> run_withdraw(const CommandOptions& options);
 
+void declare_compact(OptionSet& set, CommandOptions& options);
+Result<console::ExitStatus> run_compact(const CommandOptions& options);
+
+void declare_export(OptionSet& set, CommandOptions& options);
+Result<console::ExitStatus> run_export(const CommandOptions& options);
+
 }  // namespace rangesort::cli

@@ -3,56 +3,24 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <regex>
 #include <set>
 
 #include "base/late_output.h"
 #include "base/parallel.h"
 #include "base/refusal_reason.h"
-#include "base/units.h"
 #include "client/job_options.h"
 #include "client/output_globs.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
 #include "input/file_names.h"
+#include "output/pinned_url.h"
 #include "storage/url.h"
 
 namespace rangesort::client {
 namespace {
 
-constexpr std::string_view kPinInfix = "#job_id=";
-
-struct PinnedUrl {
-  std::string text;
-  std::string pin;  // Empty unless the argument is pinned.
-  std::optional<uint64_t> version;
-};
-
-PinnedUrl split_pinned_url(const std::string& argument) {
-  static const std::regex pattern(
-      "([0-9A-Fa-f]{8,64}@[-0-9:.TZ]{1,64})(?:&version=([0-9]{1,18}))?");
-  const size_t offset = argument.rfind(kPinInfix);
-  if (offset == std::string::npos) return {argument};
-  const std::string suffix = argument.substr(offset + kPinInfix.size());
-  std::smatch match;
-  if (!std::regex_match(suffix, match, pattern)) return {argument};
-  PinnedUrl url{argument.substr(0, offset), match[1]};
-  if (match[2].matched) url.version = std::stoull(match[2]);
-  return url;
-}
-
-// After a restore of the state, one job can publish a second output.
-std::string format_pin(const std::string& job_id, int64_t commit_unix_ms) {
-  return fmt::format("{}@{}", job_id, format_timestamp(commit_unix_ms));
-}
-
-Status check_pin(const std::string& url, const std::string& expected_pin, const std::string& pin) {
-  if (expected_pin.empty() || expected_pin == pin) return {};
-  return make_error(StatusCode::kInvalidArgument,
-                    "output={} was replaced: it has job_id={}, not job_id={}; discard the results "
-                    "of all shards, and list the outputs again",
-                    url, pin, expected_pin);
-}
+using output::check_pin;
+using output::format_pin;
 
 template <typename... Args>
 Status make_no_output_error(fmt::format_string<Args...> format, Args&&... args) {
@@ -201,7 +169,7 @@ Status OutputUrls::explain_error(const Status& error) const {
 }
 
 Status OutputUrls::add_argument(const OutputQuery& query, const std::string& argument) {
-  const auto [text, pin, version] = split_pinned_url(argument);
+  const auto [text, pin, version] = output::split_pinned_url(argument);
   // The working directory is no pattern, so the argument decides, and not its absolute URL.
   if (!pin.empty() || !input::is_glob(text)) return add_named_url(query, text, pin, version);
   RS_ASSIGN_OR_RETURN(const std::string glob, resolve_url_option("OUTPUT", text));
@@ -380,8 +348,8 @@ void OutputUrls::add_members(const dataset::OutputSelection& selection,
 
 std::string format_pinned_url(const ResolvedOutput& output, const output::Manifest* manifest) {
   if (output.dataset != nullptr && !output.has_standalone_pin) {
-    return fmt::format("{}{}{}&version={}", output.url, kPinInfix, output.pin,
-                       output.dataset->get_snapshot().version());
+    return output::join_pinned_url(
+        {output.url, output.pin, output.dataset->get_snapshot().version()});
   }
   const std::string pin =
       manifest == nullptr ? output.pin : format_pin(manifest->job_id, manifest->commit_unix_ms);
@@ -389,7 +357,7 @@ std::string format_pinned_url(const ResolvedOutput& output, const output::Manife
   const bool is_late_link = std::ranges::any_of(output.link_urls, is_late_output_url);
   const std::string& url =
       is_late_link ? *std::ranges::find_if(output.link_urls, is_late_output_url) : output.url;
-  return pin.empty() ? url : fmt::format("{}{}{}", url, kPinInfix, pin);
+  return output::join_pinned_url({url, pin});
 }
 
 }  // namespace rangesort::client

@@ -148,6 +148,8 @@ OutputResult make_unknown_result(const Status& cause) {
 
 // Whether `manifest` is that of the job's present ranges, and not of an earlier decision.
 bool lists_accepted_files(const output::Manifest& manifest, const proto::JobRecord& job) {
+  if (const auto listed = proto::omit_empty_ranges(job))
+    return lists_accepted_files(manifest, *listed);
   const bool is_in_place = proto::is_published_in_place(job);
   // On POSIX a publisher has its own link to a file that the job has since lost.
   if (job.accepted_files().size() != manifest.ranges.size() &&

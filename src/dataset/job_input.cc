@@ -6,9 +6,11 @@
 #include <set>
 
 #include "dataset/snapshot.h"
+#include "dataset/source_lookup.h"
 #include "dataset/url_resolver.h"
 #include "input/file_names.h"
 #include "output/manifest_warnings.h"
+#include "output/pinned_url.h"
 #include "output/sources.h"
 #include "storage/url.h"
 
@@ -64,12 +66,11 @@ Result<input::UrlExpansion> expand_members(const proto::JobRequest& request,
       if (output.manifest != manifest) {
         return make_error(StatusCode::kUnavailable, "output={} has just changed", member.url);
       }
-      if (!manifest.retracted_sources.empty()) {
-        part.omissions.add_refusal(member.url, "its range files hold retracted records");
-      }
       output.is_in_dataset = true;
+      output.pinned_url = selection.format_pinned_url(member);
       output::clear_file_lists(output.manifest);
-      if (!member.is_late()) add_pending_files(*member.partition, output.manifest);
+      if (!member.is_late() && !request.has_dataset())
+        add_pending_files(*member.partition, output.manifest);
       expansion.outputs.push_back(std::move(output));
     }
     if (part.outputs.empty() && !input::is_excluded(request.input_options(), member.url)) {
@@ -80,6 +81,70 @@ Result<input::UrlExpansion> expand_members(const proto::JobRequest& request,
     expansion.omissions.add_list(part.omissions);
   }
   return expansion;
+}
+
+// Returns the dataset of `url`, which has a version, and adds its output unless it was selected.
+Result<OutputSelection*> select_pinned_output(const output::PinnedUrl& url, UrlResolver& resolver,
+                                              SelectedOutputs& members) {
+  RS_ASSIGN_OR_RETURN(const auto root_url, resolver.find_root(storage::get_parent_url(url.text)));
+  if (root_url) {
+    RS_ASSIGN_OR_RETURN(OutputSelection* const selection,
+                        resolver.open_dataset(*root_url, url.version));
+    RS_ASSIGN_OR_RETURN(const auto selected,
+                        selection->select_path(get_relative_path(*root_url, url.text)));
+    for (const SelectedOutput& member : selected.value_or(SelectedOutputs())) {
+      RS_RETURN_IF_ERROR(output::check_pin(
+          url.text, url.pin,
+          output::format_pin(member.entry->job_id(), member.entry->commit_unix_ms())));
+      members.push_back(member);
+    }
+    if (selected) return selection;
+  }
+  return make_path_error(StatusCode::kInvalidArgument, url.text,
+                         "output={} is pinned to version={} of a dataset, but no readable log "
+                         "above it has that output",
+                         url.text, url.version.value_or(0));
+}
+
+Result<input::UrlExpansion> expand_pinned_url(const proto::JobRequest& request,
+                                              const output::PinnedUrl& url, UrlResolver& resolver) {
+  if (url.version) {
+    SelectedOutputs members;
+    RS_ASSIGN_OR_RETURN(const OutputSelection* const selection,
+                        select_pinned_output(url, resolver, members));
+    RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion,
+                        expand_members(request, *selection, members));
+    for (input::ListedOutput& output : expansion.outputs) output.is_version_pinned = true;
+    return expansion;
+  }
+  input::ListingBudget budget;
+  RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion, input::expand_url(url.text, request, budget));
+  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url.text));
+  RS_RETURN_IF_ERROR(output::check_pin(
+      url.text, url.pin, output::format_pin(manifest.job_id, manifest.commit_unix_ms)));
+  return expansion;
+}
+
+// Reads the tables of any version, also one whose outputs have been vacuumed.
+Result<std::vector<proto::SourceFile>> read_logged_sources(const std::string& pinned_url) {
+  const output::PinnedUrl url = output::split_pinned_url(pinned_url);
+  RS_ASSIGN_OR_RETURN(const auto root_url,
+                      UrlResolver().find_root(storage::get_parent_url(url.text)));
+  if (!root_url || !url.version) return absl::NotFoundError(pinned_url);
+  RS_ASSIGN_OR_RETURN(const OutputSelection selection,
+                      OutputSelection::open(*root_url, url.version));
+  for (const proto::Partition& partition : selection.get_snapshot().partitions()) {
+    const proto::DatasetOutput* const live =
+        find_live_output(partition, get_relative_path(*root_url, url.text));
+    if (live == nullptr || output::format_pin(live->job_id(), live->commit_unix_ms()) != url.pin)
+      continue;
+    std::vector<proto::SourceFile> files;
+    RS_RETURN_IF_ERROR(visit_output_sources(
+        *root_url, partition, *live,
+        [&](const proto::SourceId&, const proto::SourceFile& file) { files.push_back(file); }));
+    return files;
+  }
+  return absl::NotFoundError(pinned_url);
 }
 
 // Returns false if `url` selects nothing in a dataset.
@@ -163,6 +228,13 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
       expansion = {.is_resolved = true};
       continue;
     }
+    if (const output::PinnedUrl url = output::split_pinned_url(*urls[index]); !url.pin.empty()) {
+      RS_ASSIGN_OR_RETURN(expansion, expand_pinned_url(request, url, resolver));
+      if (!url.version)
+        RS_RETURN_IF_ERROR(refuse_stale_outputs(url.text, {url.text}, resolver, expansion));
+      for (input::ListedOutput& output : expansion.outputs) outputs.push_back(&output);
+      continue;
+    }
     const std::set<std::string> listed_urls = list_output_urls(expansion);
     // A dataset's own job has no dataset in its input, which may well be empty.
     if (listed_urls.empty() && (!expansion.files.empty() || request.has_dataset())) continue;
@@ -175,6 +247,14 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
     for (input::ListedOutput& output : expansion.outputs) outputs.push_back(&output);
   }
   if (outputs.empty()) return {};
+  const bool has_distinct_sources = resolver.get_datasets().size() == 1 &&
+                                    resolver.get_datasets().begin()->second.has_distinct_sources();
+  for (input::ListedOutput* output : outputs) {
+    output->has_distinct_sources = has_distinct_sources && output->is_in_dataset;
+    output->read_logged_sources = read_logged_sources;
+  }
+  // What a compaction's partition lacks stays in the log.
+  if (request.has_dataset() && outputs[0]->is_version_pinned) return {};
   for (const auto& [root_url, selection] : resolver.get_datasets()) {
     RS_ASSIGN_OR_RETURN(const auto unlogged_urls, selection.find_unlogged_urls());
     for (const std::string& url : unlogged_urls) {

@@ -11,6 +11,7 @@
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
 #include "input/file_names.h"
+#include "output/pinned_url.h"
 #include "storage/url.h"
 
 namespace rangesort::dataset {
@@ -168,6 +169,12 @@ bool OutputSelection::has_distinct_sources() const {
         (partition->has_own_sources() || partition->series() != partitions[0]->series());
     return is_independent || std::ranges::any_of(partition->pending_files(), is_duplicated);
   });
+}
+
+std::string OutputSelection::format_pinned_url(const SelectedOutput& output) const {
+  return output::join_pinned_url(
+      {output.url, output::format_pin(output.entry->job_id(), output.entry->commit_unix_ms()),
+       get_snapshot().version()});
 }
 
 Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& output) const {

@@ -76,6 +76,9 @@ class OutputSelection {
   // Whether the log shows that no two selected outputs hold a source against the user's intent.
   bool has_distinct_sources() const;
 
+  // Returns the output's URL with its publication and the selected version.
+  std::string format_pinned_url(const SelectedOutput& output) const;
+
   // Returns kDataLoss if the manifest is absent, or is not the one that the log has committed.
   // The result has its retracted_sources.
   Result<output::Manifest> read_manifest(const SelectedOutput& output) const;

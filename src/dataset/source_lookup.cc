@@ -431,23 +431,33 @@ Status visit_rows(const std::string& root_url, const proto::Partition& partition
   return {};
 }
 
-Result<std::vector<OutputSource>> list_output_sources(
-    const PartitionView& view, const google::protobuf::RepeatedPtrField<std::string>& paths) {
+Status visit_output_sources(const std::string& root_url, const proto::Partition& partition,
+                            const proto::DatasetOutput& output, const SourceVisitor& visit_source) {
   std::set<SourceKey> retracted_keys;
-  for (const proto::Retraction& retraction : view.partition.retractions()) {
+  for (const proto::Retraction& retraction : partition.retractions()) {
     retracted_keys.insert(get_source_key(retraction.source()));
   }
-  std::vector<OutputSource> sources;
-  for (const std::string& path : paths) {
-    for (const std::string& table_id : find_live_output(view.partition, path)->table_ids()) {
-      RS_ASSIGN_OR_RETURN(const auto table, read_source_table(view.root_url, table_id));
-      for (int index = 0; index < table.rows_size(); ++index) {
-        const proto::SourceRow& row = table.rows(index);
-        if (row.has_original() || row.record_count() == 0) continue;
-        if (retracted_keys.contains({table_id, index})) continue;
-        sources.push_back({make_source_id(table_id, index), row.file().url()});
-      }
+  for (const std::string& table_id : output.table_ids()) {
+    RS_ASSIGN_OR_RETURN(const auto table, read_source_table(root_url, table_id));
+    for (int index = 0; index < table.rows_size(); ++index) {
+      const proto::SourceRow& row = table.rows(index);
+      if (row.has_original() || row.record_count() == 0) continue;
+      if (retracted_keys.contains({table_id, index})) continue;
+      visit_source(make_source_id(table_id, index), row.file());
     }
+  }
+  return {};
+}
+
+Result<std::vector<OutputSource>> list_output_sources(
+    const PartitionView& view, const google::protobuf::RepeatedPtrField<std::string>& paths) {
+  std::vector<OutputSource> sources;
+  const auto add_source = [&](const proto::SourceId& id, const proto::SourceFile& file) {
+    sources.push_back({id, file.url()});
+  };
+  for (const std::string& path : paths) {
+    RS_RETURN_IF_ERROR(visit_output_sources(view.root_url, view.partition,
+                                            *find_live_output(view.partition, path), add_source));
   }
   return sources;
 }

@@ -78,8 +78,12 @@ struct OutputSource {
   std::string url;
 };
 
-// Returns the sources with records that the live outputs at `paths` hold, in the order of their
-// equal keys.
+// Visits the live sources with records that `output` holds, in the order of their equal keys.
+using SourceVisitor = std::function<void(const proto::SourceId&, const proto::SourceFile&)>;
+Status visit_output_sources(const std::string& root_url, const proto::Partition& partition,
+                            const proto::DatasetOutput& output, const SourceVisitor& visit_source);
+
+// Returns those of the live outputs at `paths`.
 Result<std::vector<OutputSource>> list_output_sources(
     const PartitionView& view, const google::protobuf::RepeatedPtrField<std::string>& paths);
 

@@ -7,6 +7,7 @@
 #include "input/held_files.h"
 #include "input/late_outputs.h"
 #include "output/manifest_warnings.h"
+#include "output/pinned_url.h"
 #include "output/sources.h"
 #include "proto/file_lists.h"
 #include "proto/input_file.h"
@@ -58,8 +59,40 @@ std::string describe_framing(const proto::RecordFormat& format) {
                      schema->options.no_header ? " with --no-header" : "");
 }
 
+// A merge of pinned outputs refers to their dataset's tables. Those that are gone stay unknown.
+Result<output::OutputSources> read_output_sources(const ListedOutput& output) {
+  RS_ASSIGN_OR_RETURN(output::OutputSources sources,
+                      output::read_sources(output.url, output.manifest));
+  if (!output.read_logged_sources ||
+      std::ranges::none_of(sources.unknown_urls, output::has_pinned_version))
+    return sources;
+  // A compaction's sources may have been retracted since.
+  if (output.is_in_dataset)
+    sources = {.output_url = output.url, .unknown_urls = {output.pinned_url}};
+  for (const std::string& url : std::exchange(sources.unknown_urls, {})) {
+    Result<std::vector<proto::SourceFile>> files = output.read_logged_sources(url);
+    RS_RETURN_IF_ERROR(keep_outage(files.status()));
+    if (files.ok()) {
+      std::ranges::move(*files, std::back_inserter(sources.files));
+    } else {
+      sources.unknown_urls.push_back(url);
+    }
+  }
+  return sources;
+}
+
+// A month may have more sources than an input list can hold. They are needed only for a comparison.
+bool can_refer_to_sources(const proto::JobRequest& request, const InputSelection& selection) {
+  const bool keeps_duplicates = request.input_options().duplicate_files() == proto::DUPLICATES_KEEP;
+  return std::cmp_equal(request.input_urls_size(), selection.outputs.size()) &&
+         std::ranges::all_of(selection.outputs, [&](const ListedOutput& output) {
+           return output.is_version_pinned && (output.has_distinct_sources || keeps_duplicates);
+         });
+}
+
 // Returns one element for each of `selection.outputs`.
 Result<std::vector<output::OutputSources>> read_all_sources(const proto::JobRequest& request,
+                                                            bool refers_to_sources,
                                                             InputSelection& selection) {
   const std::string expected_framing = describe_framing(proto::make_record_format(request));
   std::vector<output::OutputSources> all_sources;
@@ -70,7 +103,10 @@ Result<std::vector<output::OutputSources>> read_all_sources(const proto::JobRequ
       selection.refusals.add_refusal(output.url, "its manifest has {}, not {}", framing,
                                      expected_framing);
     }
-    Result<output::OutputSources> sources = output::read_sources(output.url, output.manifest);
+    Result<output::OutputSources> sources =
+        refers_to_sources
+            ? output::OutputSources{.output_url = output.url, .unknown_urls = {output.pinned_url}}
+            : read_output_sources(output);
     RS_RETURN_IF_ERROR(keep_outage(sources.status()));
     if (!sources.ok()) {
       selection.refusals.add_refusal(output.url, "its source files cannot be read: {}",
@@ -155,16 +191,19 @@ void inherit_file_lists(const proto::JobRequest& request, const InputSelection& 
 Status inherit_provenance(const proto::JobRequest& request, InputSelection& selection,
                           InputListing& listing) {
   if (selection.outputs.empty()) return absl::OkStatus();
+  const bool refers_to_sources = can_refer_to_sources(request, selection);
   RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(request, selection));
+                      read_all_sources(request, refers_to_sources, selection));
   if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
     output::find_repeated_sources(
         all_sources, selection.refusals,
         std::bind_front(allows_overlap, std::cref(request.input_options())));
     RS_RETURN_IF_ERROR(refuse_held_files(request, all_sources, selection));
   }
-  std::ranges::move(output::format_unknown_sources(all_sources),
-                    std::back_inserter(listing.notices));
+  if (!refers_to_sources) {
+    std::ranges::move(output::format_unknown_sources(all_sources),
+                      std::back_inserter(listing.notices));
+  }
   inherit_file_lists(request, selection, all_sources, listing);
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];

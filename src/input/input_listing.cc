@@ -149,7 +149,10 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
       request.input_urls_size() == 1
           ? request.input_urls(0)
           : fmt::format("{} and {} more", request.input_urls(0), request.input_urls_size() - 1);
-  const uint64_t record_count = listing.total_bytes / request.record_size();
+  uint64_t record_count = listing.total_bytes / request.record_size();
+  for (const proto::InputFile& file : listing.files) {
+    record_count -= file.sorted_range().retractions().record_count();
+  }
   // Only the maps find the copies, whose records do not count.
   const bool may_skip_excess =
       request.input_options().duplicate_files() == proto::DUPLICATES_SKIP &&
@@ -233,7 +236,7 @@ Result<InputListing> check_selection(const proto::JobRequest& request, InputSele
                        .sorted_urls = std::move(selection.sorted_urls),
                        .format = proto::make_record_format(request),
                        .is_complete = selection.omissions.get_count() == 0};
-  describe_sorted_ranges(listing.format, selection);
+  describe_sorted_ranges(request, selection);
   check_files(request, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
   settle_bad_files(request, selection, listing);

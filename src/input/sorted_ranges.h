@@ -7,8 +7,9 @@
 namespace rangesort::input {
 
 // Sets InputFile.sorted_range, and the exact size, of the range files of each whole output that
-// has block checksums and is sorted by the key of `format`. At fixed width, the output's key may
-// have further bytes. Text qualifies only without long rows.
-void describe_sorted_ranges(const proto::RecordFormat& format, InputSelection& selection);
+// has block checksums and is sorted by the key of `request`. At fixed width, the output's key may
+// have further bytes. Text qualifies only without long rows. Refuses any other output whose
+// source column the job needs.
+void describe_sorted_ranges(const proto::JobRequest& request, InputSelection& selection);
 
 }  // namespace rangesort::input

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,15 @@ namespace rangesort::input {
 struct ListedOutput {
   std::string url;
   output::Manifest manifest;
-  bool is_whole = true;        // False if the input has only some of its range files.
-  bool is_in_dataset = false;  // A log has selected it, and supplied its manifest's file lists.
+  bool is_whole = true;            // False if the input has only some of its range files.
+  bool is_in_dataset = false;      // A log has selected it, and supplied its manifest's file lists.
+  bool is_version_pinned = false;  // The input URL names the version of that log.
+  // The log shows that no other selected output has its sources.
+  bool has_distinct_sources = false;
+  std::string pinned_url;  // Only if it is in a dataset: with the version that was selected.
+  // Takes such a URL, of any output, and returns the live sources in that version's tables. Set by
+  // an ExpansionResolver.
+  std::function<Result<std::vector<proto::SourceFile>>(const std::string&)> read_logged_sources;
 };
 
 // An S3 prefix that the walk has searched.

@@ -117,6 +117,14 @@ struct RetractedSource {
   bool operator==(const RetractedSource&) const = default;
 };
 
+// The records of the input's range files that their dataset had retracted.
+struct RetractedInput {
+  uint64_t record_count = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const RetractedInput&) const = default;
+};
+
 // The ranges consist of units: records of fixed width, or the bytes of text.
 struct Manifest {
   std::string job_id;
@@ -145,6 +153,7 @@ struct Manifest {
   std::optional<DatasetMembership> dataset;  // Absent from standalone and adopted outputs.
   std::optional<text::TextSchema> text;      // Its options are canonical, and have `key`.
   RejectedRecords rejected;
+  RetractedInput retracted_input;
   uint32_t source_count = 0;   // 0 if there is no source column.
   uint64_t max_row_bytes = 0;  // Only of text; see sort/row.h.
   // Not in the file: a dataset's log supplies them, in order of index. The totals above include

@@ -248,6 +248,10 @@ std::string serialize_manifest(const Manifest& manifest) {
     writer.add_member("rejected", encode_rejected_records(manifest.rejected));
   }
   if (manifest.source_count > 0) writer.add_member("source_count", manifest.source_count);
+  if (const auto& [record_count, checksum] = manifest.retracted_input; record_count > 0) {
+    writer.add_member("retracted_input", OutputJson{{"record_count", record_count},
+                                                    {"checksum", format_checksum(checksum)}});
+  }
   writer.add_member("program_version", manifest.program_version);
   writer.add_member("submit_time", format_timestamp(manifest.submit_unix_ms));
   writer.add_member("commit_time", format_timestamp(manifest.commit_unix_ms));
@@ -313,6 +317,11 @@ Result<Manifest> parse_manifest(std::string_view content) {
   if (root.has_member("dataset")) manifest.dataset = decode_membership(root["dataset"]);
   RS_ASSIGN_OR_RETURN(manifest.compression, decode_compression(root));
   for (const char* name : {"ranges", "input_urls"}) root[name].require_array();
+  if (root.has_member("retracted_input")) {
+    const JsonField retracted = root["retracted_input"];
+    manifest.retracted_input = {retracted["record_count"].get_unsigned(),
+                                retracted["checksum"].get_checksum()};
+  }
   if (root.has_member("rejected")) manifest.rejected = decode_rejected_records(root["rejected"]);
   if (error.ok() && root["format_version"].get_unsigned() == kTextManifestFormatVersion) {
     Result<text::TextSchema> schema = decode_schema(root["format"], manifest.key);

@@ -45,15 +45,20 @@ std::optional<DatasetMembership> describe_membership(const proto::JobRequest& re
                            binding.partition(), binding.supersedes_outputs()};
 }
 
-// The input is the output and the rejected records, in size or count, and for text in checksum.
-Status check_input_totals(const proto::JobRecord& job, const Manifest& manifest) {
+// The input is the output and the rejected and retracted records, in size or count, and for text
+// in checksum. Sets the totals of the retracted ones.
+Status check_input_totals(const proto::JobRecord& job, Manifest& manifest) {
   uint64_t input_bytes = 0;
   proto::ContentDigest total;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& file : inputs.get_files()) {
-    input_bytes += file.size_bytes();
-    total.set_record_count(total.record_count() + file.digest().record_count());
-    total.set_checksum(total.checksum() + file.digest().checksum());
+    const proto::Retractions& retracted = file.sorted_range().retractions();
+    manifest.retracted_input.record_count += retracted.record_count();
+    manifest.retracted_input.checksum += retracted.checksum();
+    input_bytes += file.size_bytes() - retracted.record_count() * manifest.record_size;
+    total.set_record_count(total.record_count() + file.digest().record_count() -
+                           retracted.record_count());
+    total.set_checksum(total.checksum() + file.digest().checksum() - retracted.checksum());
   }
   if (!manifest.text) {
     if (manifest.record_count * manifest.record_size == input_bytes) return {};
@@ -78,6 +83,9 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                                                      const proto::JobRecord& job,
                                                      const std::string& publisher_id,
                                                      int64_t commit_unix_ms) {
+  if (const auto listed = proto::omit_empty_ranges(job)) {
+    return make_publish_request(storage, *listed, publisher_id, commit_unix_ms);
+  }
   const proto::JobRequest& request = job.request();
   storage::PublishRequest publication{.output_url = request.output_url(),
                                       .staging_url = job.staging_url(),

@@ -31,7 +31,8 @@ std::vector<KnownKey> list_known_keys(const proto::JobRecord& job,
     for (uint32_t file_index = run.first_file_index; file_index < run.end_file_index;
          ++file_index) {
       const proto::SortedRange& range = inputs.get_file(file_index).sorted_range();
-      const proto::KeySamples& samples = range.samples();
+      proto::KeySamples samples;
+      RS_CHECK(samples.ParseFromString(range.samples()));
       keys.push_back({range.first_key()});
       uint64_t offset = 0;
       for (int index = 0; index <= samples.keys_size(); ++index) {

@@ -7,8 +7,13 @@
 namespace rangesort::partition {
 namespace {
 
+// A run with this many files gets its own cache of about as many.
+constexpr uint32_t kMinCachedFileCount = 128;
+
 // Keeps the samples between the cuts, and the nearest one beyond each.
-void trim_samples(const proto::Interval& interval, proto::KeySamples& samples) {
+void trim_samples(const proto::Interval& interval, proto::SortedRange& range) {
+  proto::KeySamples samples;
+  RS_CHECK(samples.ParseFromString(range.samples()));
   const auto& keys = samples.keys();
   const auto lower = std::lower_bound(keys.begin(), keys.end(), interval.lower().key());
   const auto upper = interval.has_upper()
@@ -20,7 +25,7 @@ void trim_samples(const proto::Interval& interval, proto::KeySamples& samples) {
     trimmed.add_offsets(samples.offsets(index));
     trimmed.add_keys(keys[index]);
   }
-  samples = std::move(trimmed);
+  range.set_samples(trimmed.SerializeAsString());
 }
 
 }  // namespace
@@ -36,7 +41,14 @@ std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
     const proto::SortedRange& range = file.sorted_range();
     if (runs.empty() || runs.back().end_file_index != index ||
         file.sorted_output_url() != output_url || range.first_ordinal() != end_ordinal) {
-      runs.push_back({.first_file_index = index, .max_row_bytes = range.max_row_bytes()});
+      const proto::Retractions& retractions = range.retractions();
+      runs.push_back({.first_file_index = index,
+                      .name = IdentityHash().add_bytes(retractions.SerializeAsString()).get_hash(),
+                      .record_count = -retractions.record_count(),
+                      .checksum = -retractions.checksum(),
+                      .max_row_bytes = range.max_row_bytes(),
+                      .source_count = range.sources().source_count(),
+                      .retractions = retractions});
       output_url = file.sorted_output_url();
     }
     end_ordinal = range.first_ordinal() + range.unit_count();
@@ -54,7 +66,8 @@ std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
   return runs;
 }
 
-std::vector<ExternalRun> select_external_runs(const proto::JobRecord& job, uint64_t slot_bytes) {
+Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& job,
+                                                      uint64_t slot_bytes) {
   std::vector<ExternalRun> runs = list_external_runs(job);
   const proto::JobRequest& request = job.request();
   const auto get_stream_bytes = [&](const ExternalRun& run) {
@@ -84,11 +97,21 @@ std::vector<ExternalRun> select_external_runs(const proto::JobRecord& job, uint6
   if (fits_reducer(!job.splits().empty() || sum_unplanned_bytes(job) > size_bytes, runs.size())) {
     return runs;
   }
-  std::ranges::stable_sort(runs, std::greater(), &ExternalRun::size_bytes);
+  std::ranges::stable_sort(runs, std::greater(), [](const ExternalRun& run) {
+    return std::pair(run.source_count > 0, run.size_bytes);
+  });
   stream_bytes = file_count = 0;
   for (size_t index = 0; index < runs.size(); ++index) {
     add_run(runs[index]);
-    if (!fits_reducer(/*has_other_runs=*/true, index + 1)) runs.resize(index);
+    if (fits_reducer(/*has_other_runs=*/true, index + 1)) continue;
+    if (runs[index].source_count > 0) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "output_count={} with source columns and file_count={} are more than a reduce "
+          "can read: raise --memory, lower --threads, or use more --ranges",
+          runs.size(), job.packed_inputs().file_count());
+    }
+    runs.resize(index);
   }
   std::ranges::sort(runs, {}, &ExternalRun::first_file_index);
   return runs;
@@ -102,12 +125,17 @@ uint64_t sum_unit_counts(std::span<const ExternalRun> runs) {
 
 ExternalFileIndex::ExternalFileIndex(const proto::JobRecord& job,
                                      std::span<const ExternalRun> runs) {
-  const proto::PinnedInputs inputs(job);
-  runs_.reserve(runs.size());
+  const auto inputs = std::make_shared<proto::PinnedInputs>(job);
   for (const ExternalRun& run : runs) {
-    runs_.push_back({run.run_id, run.first_file_index, {}, proto::PinnedInputs(job)});
+    runs_.push_back({run.run_id,
+                     run.first_file_index,
+                     {},
+                     run.retractions.source_indexes(),
+                     run.end_file_index - run.first_file_index < kMinCachedFileCount
+                         ? inputs
+                         : std::make_shared<proto::PinnedInputs>(job)});
     for (uint32_t index = run.first_file_index; index < run.end_file_index; ++index) {
-      const proto::SortedRange& range = inputs.get_file(index).sorted_range();
+      const proto::SortedRange& range = inputs->get_file(index).sorted_range();
       runs_.back().file_starts.push_back({range.first_key(), run.run_id, range.first_ordinal()});
     }
   }
@@ -120,15 +148,17 @@ void ExternalFileIndex::add_files(const proto::Interval& interval,
   for (const IndexedRun& run : runs_) {
     proto::ExternalFiles& files = *input.add_runs();
     files.set_run_id(run.run_id);
+    *files.mutable_retracted_indexes() = run.retracted_indexes;
     const std::vector<sort::Cut>& starts = run.file_starts;
     auto start = std::ranges::upper_bound(starts, lower);
     if (start != starts.begin()) --start;
     for (; start != starts.end() && (!interval.has_upper() || *start < upper); ++start) {
       const proto::InputFile& file =
-          run.inputs.get_file(run.first_file_index + (start - starts.begin()));
+          run.inputs->get_file(run.first_file_index + (start - starts.begin()));
       if (file.sorted_range().last_key() < lower.key) continue;
-      trim_samples(interval,
-                   *(*files.add_files() = file).mutable_sorted_range()->mutable_samples());
+      proto::SortedRange& range = *(*files.add_files() = file).mutable_sorted_range();
+      trim_samples(interval, range);
+      range.clear_retractions();
     }
   }
 }

@@ -8,10 +8,12 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/memory_layout.h"
+#include "base/status.h"
 #include "proto/pinned_inputs.h"
 #include "proto/state.pb.h"
 #include "proto/worker.pb.h"
@@ -49,17 +51,21 @@ struct ExternalRun {
   uint64_t name = 0;    // A hash of the files' URLs and content.
   uint64_t unit_count = 0;
   uint64_t size_bytes = 0;  // Of the files, decompressed.
+  // Units and sizes include retracted records, but these two do not.
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   uint64_t max_row_bytes = 0;
+  uint32_t source_count = 0;  // 0 unless the job needs its sources, which no map can supply.
+  proto::Retractions retractions;
 };
 
 // Returns the runs in input order. Before the plan, these are the candidates.
 std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job);
 
 // Returns the largest candidates that a reducer with `slot_bytes` can read together, in input
-// order.
-std::vector<ExternalRun> select_external_runs(const proto::JobRecord& job, uint64_t slot_bytes);
+// order. Returns kInvalidArgument if that omits one whose sources the job needs.
+Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& job,
+                                                      uint64_t slot_bytes);
 
 uint64_t sum_unit_counts(std::span<const ExternalRun> runs);
 
@@ -76,7 +82,9 @@ class ExternalFileIndex {
     uint32_t run_id;
     uint32_t first_file_index;
     std::vector<sort::Cut> file_starts;  // The position of each file's first record.
-    proto::PinnedInputs inputs;          // Caches the files of the previous range.
+    google::protobuf::RepeatedField<uint32_t> retracted_indexes;
+    // Caches the files of the previous range. Runs with few files share one.
+    std::shared_ptr<proto::PinnedInputs> inputs;
   };
 
   std::vector<IndexedRun> runs_;

@@ -125,6 +125,10 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
          ++external) {
       external->run_id = runs.names.size();
       runs.names.push_back(external->name);
+      if (job.request().stores_sources()) {
+        runs.first_source_indexes.push_back(runs.source_count);
+        runs.source_count += external->source_count;
+      }
       runs.unit_count += external->unit_count;
       runs.max_row_bytes = std::max(runs.max_row_bytes, external->max_row_bytes);
       hash.add_values({external->name});

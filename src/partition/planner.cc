@@ -462,7 +462,7 @@ Result<proto::PlanChange> plan_input(const proto::JobRecord& job, const sort::Re
                                      bool force_map_merge, uint64_t input_bytes) {
   proto::PlanChange change;
   const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
-  const std::vector<ExternalRun> external_runs = select_external_runs(job, cluster.slot_bytes);
+  RS_ASSIGN_OR_RETURN(const auto external_runs, select_external_runs(job, cluster.slot_bytes));
   uint64_t external_bytes = 0;
   for (const ExternalRun& run : external_runs) external_bytes += run.size_bytes;
   const uint64_t record_count =

@@ -370,6 +370,24 @@ uint64_t sum_stored_output_bytes(const JobRecord& job) {
   return sum;
 }
 
+std::optional<JobRecord> omit_empty_ranges(const JobRecord& job) {
+  const auto is_empty = [](const auto& entry) { return entry.second.record_count() == 0; };
+  if (std::none_of(job.accepted_files().begin(), job.accepted_files().end(), is_empty))
+    return std::nullopt;
+  JobRecord result = job;
+  result.clear_accepted_files();
+  uint32_t next_index = 0;
+  for (int index = 0; index < job.ranges_size(); ++index) {
+    const auto file = job.accepted_files().find(index);
+    if (file == job.accepted_files().end()) {
+      ++next_index;
+    } else if (!is_empty(*file)) {
+      (*result.mutable_accepted_files())[next_index++] = file->second;
+    }
+  }
+  return result;
+}
+
 InputOptions get_framing(const JobRequest& request) {
   InputOptions framing;
   framing.set_record_terminator(request.input_options().record_terminator());

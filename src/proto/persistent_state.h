@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -59,5 +60,9 @@ uint64_t compute_request_tag(const JobRecord& job, const JobRequest& request);
 // The two parts of apply_log_record that records of format 2 share.
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id);
 void release_job(JobRecord& job);
+
+// Returns `job` without the accepted files that have no record, because all of theirs are
+// retracted, and with consecutive indexes for the others. Returns nothing if there is no such file.
+std::optional<JobRecord> omit_empty_ranges(const JobRecord& job);
 
 }  // namespace rangesort::proto

@@ -6,6 +6,7 @@
 #include "base/sizes.h"
 #include "base/units.h"
 #include "console/console.h"
+#include "console/progress_display.h"
 #include "dataset/adoption.h"
 #include "dataset/lease.h"
 #include "dataset/pending_report.h"
@@ -15,6 +16,7 @@
 #include "output/manifest.h"
 #include "storage/url.h"
 #include "sync/abandoned_sources.h"
+#include "sync/compaction.h"
 #include "sync/input_roots.h"
 #include "sync/input_templates.h"
 #include "sync/output_checks.h"
@@ -81,6 +83,7 @@ class DatasetSync {
       if (is_known) sync_targets(/*is_second_pass=*/true);
     }
     RS_RETURN_IF_ERROR(check_live_outputs());
+    merge_late_outputs();
     result_.root_url = options_.root_url;
     result_.snapshot = get_snapshot();
     result_.ignores_pending_files = options_.is_dry_run || (options_.night && options_.job.prepare);
@@ -309,6 +312,22 @@ class DatasetSync {
       result.status.Update(check_target_mounts(target, get_snapshot()));
     }
     return true;
+  }
+
+  // The files are committed, so a failure only delays the merge.
+  void merge_late_outputs() {
+    if (options_.is_dry_run ||
+        std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
+      return;
+    for (size_t index = 0; index < targets_.size(); ++index) {
+      if (targets_[index].is_preparation || !result_.partitions[index].status.ok()) continue;
+      const int32_t priority = std::max(options_.job.priority, INT32_MIN + 1) - 1;
+      const Status status = compact_late_outputs(*log_, cluster_, targets_[index].name, priority);
+      if (status.ok()) continue;
+      console::print_warning(fmt::format("the late outputs of partition={} are not merged: {}",
+                                         targets_[index].name, get_message(status)));
+      if (console::get_exit_status(status) == console::ExitStatus::kUnknown) return;
+    }
   }
 
   bool needs_output_check(const PartitionTarget& target) const {

@@ -48,11 +48,13 @@ Result<client::CoordinatorClient*> JobCluster::get_client() {
 Status JobCluster::start_processes() {
   processes_.reset();
   // The work directory is a hidden sibling of this one, and so on the dataset's storage.
-  RS_ASSIGN_OR_RETURN(directories_,
-                      launcher::SortDirectories::locate(
-                          storage::join_url(root_url_, storage::kDatasetDirectoryName),
-                          options_.local.worker.scratch_directories,
-                          /*is_dry_run=*/false));
+  RS_ASSIGN_OR_RETURN(
+      directories_,
+      launcher::SortDirectories::locate(
+          work_url_.empty() ? storage::join_url(root_url_, storage::kDatasetDirectoryName)
+                            : work_url_,
+          options_.local.worker.scratch_directories,
+          /*is_dry_run=*/false));
   Status status = directories_->create_and_lock();
   if (absl::IsAlreadyExists(status)) {
     console::print_notice("waiting for the command that uses " +

@@ -22,9 +22,14 @@ struct ClusterOptions {
 // Connects, or starts its processes, on first use. Not thread-safe.
 class JobCluster {
  public:
-  // `stop` outlives the cluster.
-  JobCluster(ClusterOptions options, std::string root_url, client::SignalStopSource& stop)
-      : options_(std::move(options)), root_url_(std::move(root_url)), stop_(stop) {}
+  // `stop` outlives the cluster. Local processes have their state beside `work_url`, by default the
+  // dataset's log. Commands with the same one run one at a time.
+  JobCluster(ClusterOptions options, std::string root_url, client::SignalStopSource& stop,
+             std::string work_url = {})
+      : options_(std::move(options)),
+        root_url_(std::move(root_url)),
+        work_url_(std::move(work_url)),
+        stop_(stop) {}
   JobCluster(const JobCluster&) = delete;
   JobCluster& operator=(const JobCluster&) = delete;
   // Deletes the directories of local processes, unless they hold an unfinished job.
@@ -52,6 +57,7 @@ class JobCluster {
 
   const ClusterOptions options_;
   const std::string root_url_;
+  const std::string work_url_;
   client::SignalStopSource& stop_;
   std::optional<launcher::SortDirectories> directories_;
   std::unique_ptr<launcher::TemporaryCluster> processes_;

@@ -13,6 +13,7 @@
 #include "output/block_index.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
+#include "output/pinned_url.h"
 #include "output/rejected_records.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
@@ -86,6 +87,15 @@ void remove_retracted_files(const output::Manifest& manifest,
   });
 }
 
+void subtract_retracted_input(const output::Manifest& manifest, VerifyReport& report) {
+  report.input_record_count -= manifest.retracted_input.record_count;
+  report.input_checksum -= manifest.retracted_input.checksum;
+  for (const output::RetractedSource& source : manifest.retracted_sources) {
+    report.input_record_count -= source.record_count;
+    report.input_checksum -= source.checksum;
+  }
+}
+
 Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Manifest& manifest,
                                  VerifyReport& report) {
   if (options.is_output_only) return VerifiedInput();
@@ -93,11 +103,20 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
   Result<output::InputList> listed_files = output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(record_problem(listed_files.status(), report));
   if (!listed_files.ok()) return VerifiedInput();
-  RS_RETURN_IF_ERROR(record_problem(check_superseded_inputs(*listed_files, report), report));
-  remove_retracted_files(manifest, listed_files->files);
+  // The outputs of a dataset's version may be superseded and deleted, and hold retracted records.
+  const bool uses_listed_totals =
+      std::ranges::any_of(manifest.input_urls, output::has_pinned_version);
+  if (uses_listed_totals) {
+    subtract_retracted_input(manifest, report);
+  } else {
+    RS_RETURN_IF_ERROR(record_problem(check_superseded_inputs(*listed_files, report), report));
+    remove_retracted_files(manifest, listed_files->files);
+  }
   std::vector<uint8_t> is_absent(listed_files->files.size());
   const auto pin_input = [&](size_t index) -> Result<proto::InputFile> {
     const proto::InputFile& listed_file = listed_files->files[index];
+    is_absent[index] = uses_listed_totals && !listed_file.sorted_output_url().empty();
+    if (is_absent[index]) return proto::InputFile();
     // In a dataset, the records that follow a lone header are a late file.
     if (options.allows_absent_input && manifest.text && listed_file.digest().record_count() == 0) {
       return proto::InputFile();
@@ -119,7 +138,7 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
   for (size_t index = 0; index < is_absent.size(); ++index) {
     if (!is_absent[index]) continue;
     const proto::InputFile& file = listed_files->files[index];
-    ++report.absent_file_count;
+    if (!uses_listed_totals) ++report.absent_file_count;
     report.input_record_count += proto::count_file_records(file, format);
     report.input_checksum += file.digest().checksum();
     input.has_whole_checksum &= file.has_digest() || file.size_bytes() == 0;

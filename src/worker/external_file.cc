@@ -6,6 +6,7 @@
 
 #include "base/aligned_buffer.h"
 #include "output/block_checksums.h"
+#include "output/source_column.h"
 #include "partition/external_runs.h"
 #include "storage/extents.h"
 #include "text/part_decoder.h"
@@ -128,6 +129,23 @@ uint64_t ExternalFile::count_left_records(std::span<const std::byte> records, ui
                                          get_range().first_ordinal() + offset, cut);
 }
 
+Result<std::pair<uint64_t, uint64_t>> ExternalFile::locate_block_start(uint64_t offset) const {
+  const uint64_t block_index = (header_bytes_ + offset) / kMaxBlockBytes;
+  const Result<output::BlockEntry> entry = reader_.read_block_entry(block_index);
+  RS_RETURN_IF_ERROR(describe_error(entry.status()));
+  const uint64_t start =
+      block_index * kMaxBlockBytes + entry->record_offset.value_or(kMaxBlockBytes);
+  if (start < header_bytes_ || start > header_bytes_ + offset)
+    return make_corruption_error("its block index is corrupt");
+  return std::pair(start - header_bytes_, entry->record_index);
+}
+
+Status ExternalFile::read_sources(uint64_t first_record_index,
+                                  std::span<uint32_t> source_indexes) const {
+  return describe_error(
+      output::read_source_indexes(get_range().sources(), first_record_index, source_indexes));
+}
+
 Status ExternalFile::make_corruption_error(std::string_view problem) const {
   return describe_error(make_error(StatusCode::kDataLoss, "file={}: {}", file_.url(), problem));
 }
@@ -146,7 +164,9 @@ Status ExternalFile::describe_error(const Status& status) const {
 }
 
 ExternalFileSearch::ExternalFileSearch(const ExternalFile& file, std::span<std::byte> workspace)
-    : file_(file), workspace_(workspace) {}
+    : file_(file), workspace_(workspace) {
+  RS_CHECK(samples_.ParseFromString(file.get_range().samples()));
+}
 
 RecordInterval ExternalFileSearch::locate_by_samples(const sort::Cut& cut) const {
   const proto::SortedRange& range = file_.get_range();
@@ -157,12 +177,11 @@ RecordInterval ExternalFileSearch::locate_by_samples(const sort::Cut& cut) const
   if (is_left(range.last_key(), range.unit_count() - 1)) {
     return {range.unit_count(), range.unit_count()};
   }
-  const proto::KeySamples& samples = range.samples();
   const int index = *std::partition_point(
-      boost::make_counting_iterator(0), boost::make_counting_iterator(samples.keys_size()),
-      [&](int index) { return is_left(samples.keys(index), samples.offsets(index)); });
-  return {index == 0 ? 0 : samples.offsets(index - 1),
-          index == samples.keys_size() ? range.unit_count() : samples.offsets(index)};
+      boost::make_counting_iterator(0), boost::make_counting_iterator(samples_.keys_size()),
+      [&](int index) { return is_left(samples_.keys(index), samples_.offsets(index)); });
+  return {index == 0 ? 0 : samples_.offsets(index - 1),
+          index == samples_.keys_size() ? range.unit_count() : samples_.offsets(index)};
 }
 
 // Returns the offset of the first record that starts in or after the block of `offset`.

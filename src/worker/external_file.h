@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <utility>
 
 #include "base/status.h"
 #include "output/output_format.h"
@@ -50,6 +51,12 @@ class ExternalFile {
   uint64_t count_left_records(std::span<const std::byte> records, uint64_t offset,
                               const sort::Cut& cut) const;
 
+  // Returns the offset and the index of the first record that starts in the block of `offset`.
+  // Requires: the format is text, and a record starts at `offset`.
+  Result<std::pair<uint64_t, uint64_t>> locate_block_start(uint64_t offset) const;
+  // Requires: the range has `sources`.
+  Status read_sources(uint64_t first_record_index, std::span<uint32_t> source_indexes) const;
+
   // Returns kDataLoss.
   Status make_corruption_error(std::string_view problem) const;
 
@@ -88,6 +95,7 @@ class ExternalFileSearch {
 
   const ExternalFile& file_;
   const std::span<std::byte> workspace_;
+  proto::KeySamples samples_;
   output::RecordInterval loaded_units_;
   std::span<const std::byte> loaded_bytes_;
   uint64_t min_cut_offset_ = 0;

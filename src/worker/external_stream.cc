@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "base/aligned_buffer.h"
 #include "partition/external_runs.h"
@@ -9,19 +10,33 @@
 namespace rangesort::worker {
 namespace {
 
+// The part of a stream's buffer, with the rows, for each source index that it reads ahead.
+constexpr size_t kTextBytesPerSource = 60;
+
 uint32_t get_unit_size(const output::OutputFormat& format) {
   return format.is_text() ? 1 : format.get_layout().get_record_size();
 }
 
 // Moves `bytes` to the start of `buffer`.
 void move_to_start(std::span<std::byte>& bytes, std::span<std::byte> buffer) {
-  if (!bytes.empty()) std::memmove(buffer.data(), bytes.data(), bytes.size());
+  if (!bytes.empty() && bytes.data() != buffer.data())
+    std::memmove(buffer.data(), bytes.data(), bytes.size());
   bytes = buffer.first(bytes.size());
 }
 
 }  // namespace
 
+ExternalStream::ExternalStream(const Options& options, const proto::ExternalFiles& run)
+    : options_(options), run_(run) {
+  if (run.files().empty()) return;
+  const uint32_t source_count = run.files(0).sorted_range().sources().source_count();
+  if (!run.retracted_indexes().empty()) filter_.resize(source_count);
+  for (const uint32_t index : run.retracted_indexes()) filter_.at(index) = true;
+  has_sources_ = !filter_.empty() || (!options.first_source_indexes.empty() && source_count > 1);
+}
+
 void ExternalStream::open_file(int index) {
+  record_index_ = first_cached_index_ = end_cached_index_ = 0;
   file_ = std::make_unique<ExternalFile>(options_.format, run_.files(index), run_.run_id(),
                                          options_.cached_block_count, file_.get());
 }
@@ -51,6 +66,10 @@ Status ExternalStream::locate_cuts(std::span<std::byte> workspace) {
   RS_ASSIGN_OR_RETURN(const output::RecordInterval start,
                       ExternalFileSearch(*file_, workspace).locate_cut(options_.lower, false));
   read_offset_ = std::min(start.begin, get_end_offset());
+  if (has_sources_ && options_.format.is_text() && read_offset_ < get_end_offset()) {
+    RS_ASSIGN_OR_RETURN(std::tie(read_offset_, record_index_),
+                        file_->locate_block_start(read_offset_));
+  }
   unit_count -= file_->get_range().first_ordinal() + read_offset_;
   size_bytes_ = unit_count * get_unit_size(options_.format);
   if (size_bytes_ == 0) file_index_ = end_file_index_;
@@ -64,6 +83,16 @@ uint64_t ExternalStream::get_min_buffer_bytes() const {
 }
 
 void ExternalStream::set_buffer(std::span<std::byte> buffer) {
+  if (has_sources_ && !buffer.empty()) {
+    const size_t count =
+        (buffer.size() - alignof(uint32_t)) /
+        (sizeof(uint32_t) +
+         (options_.format.is_text() ? kTextBytesPerSource : get_unit_size(options_.format)));
+    take_prefix(buffer, -reinterpret_cast<uintptr_t>(buffer.data()) % alignof(uint32_t));
+    source_buffer_ = {
+        reinterpret_cast<uint32_t*>(take_prefix(buffer, count * sizeof(uint32_t)).data()), count};
+    if (!options_.format.is_text()) buffer = buffer.first(count * get_unit_size(options_.format));
+  }
   if (options_.format.is_text()) text_buffer_ = take_prefix(buffer, buffer.size() / 2);
   buffer_ = buffer;
 }
@@ -83,9 +112,40 @@ Result<std::span<std::byte>> ExternalStream::read_next_units(std::span<std::byte
   return units;
 }
 
+const uint32_t* ExternalStream::get_sources() const {
+  if (!has_sources_ || records_.empty()) return nullptr;
+  return &source_buffer_[(records_.data() - buffer_.data()) / last_record_bytes_];
+}
+
+// `records` follow records_, and start at `offset` of the file.
+Status ExternalStream::omit_sources(uint64_t offset, std::span<std::byte>& records) {
+  const uint32_t record_size = get_unit_size(options_.format);
+  const std::span<uint32_t> sources =
+      source_buffer_.subspan(records_.size() / record_size, records.size() / record_size);
+  RS_RETURN_IF_ERROR(file_->read_sources(offset, sources));
+  if (filter_.empty()) return {};
+  records = records.first(output::omit_records(filter_, sources, records, record_size));
+  std::ignore = std::remove_if(sources.begin(), sources.end(),
+                               [&](uint32_t source) { return filter_[source]; });
+  return {};
+}
+
+// Returns that of the row at record_index_.
+Result<uint32_t> ExternalStream::read_row_source() {
+  if (!has_sources_) return 0;
+  if (record_index_ >= end_cached_index_) {
+    first_cached_index_ = record_index_;
+    end_cached_index_ = std::max(record_index_ + 1, std::min(record_index_ + source_buffer_.size(),
+                                                             file_->get_range().record_count()));
+    RS_RETURN_IF_ERROR(file_->read_sources(
+        record_index_, source_buffer_.first(end_cached_index_ - record_index_)));
+  }
+  return source_buffer_[record_index_ - first_cached_index_];
+}
+
 // Returns whether it has reached the end of the file's part.
 Result<bool> ExternalStream::try_append_records(std::span<std::byte> workspace) {
-  const uint64_t offset = read_offset_;
+  uint64_t offset = read_offset_;
   RS_ASSIGN_OR_RETURN(std::span<std::byte> records,
                       read_next_units(buffer_.subspan(records_.size()), workspace));
   last_record_bytes_ = get_unit_size(options_.format);
@@ -96,10 +156,12 @@ Result<bool> ExternalStream::try_append_records(std::span<std::byte> workspace) 
     records = records.first(size_bytes);
   }
   if (file_index_ == first_file_index_ && records_.empty()) {
-    records = records.subspan(last_record_bytes_ *
-                              file_->count_left_records(records, offset, options_.lower));
-    if (records.data() != buffer_.data()) move_to_start(records, buffer_);
+    const uint64_t left_count = file_->count_left_records(records, offset, options_.lower);
+    records = records.subspan(left_count * last_record_bytes_);
+    offset += left_count;
+    move_to_start(records, buffer_);
   }
+  if (has_sources_) RS_RETURN_IF_ERROR(omit_sources(offset, records));
   records_ = buffer_.first(records_.size() + records.size());
   return read_offset_ == get_end_offset();
 }
@@ -109,18 +171,28 @@ Result<bool> ExternalStream::try_append_rows(std::span<std::byte> workspace) {
   bool is_full = false;
   bool has_ended = false;
   const bool is_last_file = options_.upper && file_index_ + 1 == end_file_index_;
-  const auto append_row = [&](const sort::RowContent& row, uint64_t offset) {
+  Result<uint32_t> source = 0;
+  const auto append_row = [&](sort::RowContent row, uint64_t offset) {
     has_ended = is_last_file && !file_->is_left_of_cut(row, offset, *options_.upper);
-    is_full = records_.size() + row.get_row_bytes() > buffer_.size();
-    if (has_ended || is_full) return false;
-    if (records_.empty() && file_->is_left_of_cut(row, offset, options_.lower)) return true;
-    last_record_bytes_ = sort::Row::write(row, buffer_.subspan(records_.size())).get_size_bytes();
-    records_ = buffer_.first(records_.size() + last_record_bytes_);
+    if (has_ended || !(source = read_row_source()).ok()) return false;
+    const bool is_omitted =
+        (!filter_.empty() && filter_[*source]) ||
+        (records_.empty() && file_->is_left_of_cut(row, offset, options_.lower));
+    if (!is_omitted) {
+      if (!options_.first_source_indexes.empty())
+        row.source = options_.first_source_indexes[run_.run_id()] + *source;
+      is_full = records_.size() + row.get_row_bytes() > buffer_.size();
+      if (is_full) return false;
+      last_record_bytes_ = sort::Row::write(row, buffer_.subspan(records_.size())).get_size_bytes();
+      records_ = buffer_.first(records_.size() + last_record_bytes_);
+    }
+    ++record_index_;
     return true;
   };
   while (true) {
     const uint64_t offset = read_offset_ - text_.size();
     RS_ASSIGN_OR_RETURN(const uint64_t end_offset, file_->visit_rows(text_, offset, append_row));
+    RS_RETURN_IF_ERROR(source.status());
     text_ = text_.subspan(end_offset - offset);
     if (has_ended || (text_.empty() && read_offset_ == get_end_offset())) return true;
     if (is_full && !records_.empty()) return false;
@@ -135,6 +207,10 @@ Result<bool> ExternalStream::try_append_rows(std::span<std::byte> workspace) {
 }
 
 Status ExternalStream::fill_buffer(std::span<std::byte> workspace) {
+  if (const uint32_t* sources = options_.format.is_text() ? nullptr : get_sources()) {
+    std::memmove(source_buffer_.data(), sources,
+                 records_.size() / last_record_bytes_ * sizeof *sources);
+  }
   move_to_start(records_, buffer_);
   while (!is_complete()) {
     RS_ASSIGN_OR_RETURN(const bool has_ended, options_.format.is_text()

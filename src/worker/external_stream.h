@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/status.h"
+#include "output/source_column.h"
 #include "proto/worker.pb.h"
 #include "sort/cut.h"
 #include "worker/external_file.h"
@@ -14,7 +15,8 @@
 namespace rangesort::worker {
 
 // Reads the records of one external run between two cuts into a buffer: at their fixed width, or as
-// rows. A `workspace` is as for ExternalFile::read_units. Not thread-safe.
+// rows. Omits those of retracted sources. A `workspace` is as for ExternalFile::read_units. Not
+// thread-safe.
 class ExternalStream {
  public:
   struct Options {
@@ -22,11 +24,12 @@ class ExternalStream {
     sort::Cut lower;
     std::optional<sort::Cut> upper;
     uint64_t cached_block_count = 0;  // See ExternalFile.
+    // By run id. Empty unless the job stores sources, which rows then carry.
+    std::span<const uint32_t> first_source_indexes;
   };
 
   // Both arguments must outlive the stream.
-  ExternalStream(const Options& options, const proto::ExternalFiles& run)
-      : options_(options), run_(run) {}
+  ExternalStream(const Options& options, const proto::ExternalFiles& run);
 
   uint32_t get_run_id() const { return run_.run_id(); }
 
@@ -45,6 +48,9 @@ class ExternalStream {
   Status fill_buffer(std::span<std::byte> workspace);
 
   std::span<const std::byte> get_records() const { return records_; }
+  // Returns the index in the run's output of each one's source, or null if all are 0. Only for
+  // records of fixed width.
+  const uint32_t* get_sources() const;
   // Requires: it has a record.
   const std::byte* get_last_record() const {
     return records_.data() + records_.size() - last_record_bytes_;
@@ -57,6 +63,8 @@ class ExternalStream {
   uint64_t get_end_offset() const;
   Result<std::span<std::byte>> read_next_units(std::span<std::byte> space,
                                                std::span<std::byte> workspace);
+  Status omit_sources(uint64_t offset, std::span<std::byte>& records);
+  Result<uint32_t> read_row_source();
   Result<bool> try_append_records(std::span<std::byte> workspace);
   Result<bool> try_append_rows(std::span<std::byte> workspace);
 
@@ -76,6 +84,14 @@ class ExternalStream {
   // Only for text: the bytes before read_offset_ that are no rows yet.
   std::span<std::byte> text_buffer_;
   std::span<std::byte> text_;
+  uint64_t record_index_ = 0;  // Of text_, in its file. Only with sources.
+
+  output::SourceFilter filter_;
+  bool has_sources_ = false;
+  // At fixed width, one for each record of buffer_. For text, those from first_cached_index_ on.
+  std::span<uint32_t> source_buffer_;
+  uint64_t first_cached_index_ = 0;
+  uint64_t end_cached_index_ = 0;
 };
 
 }  // namespace rangesort::worker

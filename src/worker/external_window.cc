@@ -24,12 +24,14 @@ constexpr uint64_t kMinCachedBlockCount = 64;
 
 ExternalWindow::ExternalWindow(const output::OutputFormat& format,
                                const proto::ExternalInput& input, const proto::Interval& interval,
-                               fetch::SliceList fetched_slices, std::span<std::byte> memory,
-                               TaskContext& context)
+                               fetch::SliceList fetched_slices,
+                               std::span<const uint32_t> first_source_indexes,
+                               std::span<std::byte> memory, TaskContext& context)
     : options_{format, sort::read_cut_message(interval.lower()),
                interval.has_upper() ? std::optional(sort::read_cut_message(interval.upper()))
                                     : std::nullopt,
-               std::max(kCachedBlockCount / input.runs_size(), kMinCachedBlockCount)},
+               std::max(kCachedBlockCount / input.runs_size(), kMinCachedBlockCount),
+               first_source_indexes},
       fetched_slices_(std::move(fetched_slices)),
       memory_(memory),
       context_(context) {
@@ -138,8 +140,13 @@ Result<ExternalWindow::Step> ExternalWindow::read_step() {
     std::span<const std::byte>& fetched = fetched_slices_[run_id];
     if (!fetched.empty()) fetched = fetched.subspan(slice.size());
   }
-  for (ExternalStream& stream : streams_)
+  for (ExternalStream& stream : streams_) {
+    if (!options_.first_source_indexes.empty() && !options_.format.is_text()) {
+      step.sources.push_back(
+          {options_.first_source_indexes[stream.get_run_id()], stream.get_sources()});
+    }
     stream.take_records(step.slices[stream.get_run_id()].size());
+  }
   return step;
 }
 

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "fetch/batch.h"
 #include "proto/worker.pb.h"
+#include "sort/source_merger.h"
 #include "worker/external_stream.h"
 #include "worker/task_context.h"
 
@@ -20,7 +21,8 @@ namespace rangesort::worker {
 class ExternalWindow {
  public:
   struct Step {
-    fetch::SliceList slices;  // By run id. Valid until the next step.
+    fetch::SliceList slices;                  // By run id. Valid until the next step.
+    std::vector<sort::SliceSources> sources;  // Only at fixed width, if the job stores them.
     uint64_t size_bytes = 0;
     bool is_last = false;
     std::string last_key;  // Normalized and whole. Not in the last step.
@@ -28,9 +30,11 @@ class ExternalWindow {
 
   // `fetched_slices` are the window's, by run id. They and all other arguments must outlive this
   // object. `memory` is what partition::select_external_runs has allowed for.
+  // `first_source_indexes` is as in ExternalStream::Options, and empty if a slice is fetched.
   ExternalWindow(const output::OutputFormat& format, const proto::ExternalInput& input,
                  const proto::Interval& interval, fetch::SliceList fetched_slices,
-                 std::span<std::byte> memory, TaskContext& context);
+                 std::span<const uint32_t> first_source_indexes, std::span<std::byte> memory,
+                 TaskContext& context);
 
   // Requires: the previous step was not the last.
   Result<Step> read_step();

@@ -197,8 +197,10 @@ class RangeMerger {
     RS_ASSIGN_OR_RETURN(const fetch::FetchResult result, fetch_batch(cuts, *batch, staging));
     if (result != fetch::FetchResult::kComplete) return result;
     RS_ASSIGN_OR_RETURN(fetch::SliceList slices, batch->read_window(0, staging));
-    ExternalWindow window(format, input, cuts.interval(), std::move(slices),
-                          batch->get_unused_memory(), context_);
+    ExternalWindow window(
+        format, input, cuts.interval(), std::move(slices),
+        std::span(job_.first_source_indexes).first(job_.source_count > 1 ? input.runs_size() : 0),
+        batch->get_unused_memory(), context_);
     const bool is_last = index + 1 == window_sizes_bytes_.size();
     RS_RETURN_IF_ERROR(row_writer_
                            ? row_writer_->write_steps(window, cuts, is_last, lease->get_span())
@@ -210,12 +212,13 @@ class RangeMerger {
   Status merge_steps(ExternalWindow& window, bool is_last, std::span<std::byte> workspace) {
     for (ExternalWindow::Step step; !step.is_last;) {
       RS_ASSIGN_OR_RETURN(step, window.read_step());
-      RS_RETURN_IF_ERROR(append_segment({step.size_bytes},
-                                        [&](size_t) -> Merger {
-                                          return sort::make_record_merger(job_.format.get_layout(),
-                                                                          step.slices, workspace);
-                                        },
-                                        is_last&& step.is_last, {}));
+      const auto merge_step = [&](size_t) -> Merger {
+        const sort::RecordLayout& layout = job_.format.get_layout();
+        if (step.sources.empty()) return sort::make_record_merger(layout, step.slices, workspace);
+        return sort::make_source_merger(layout, step.slices, step.sources, workspace);
+      };
+      const bool ends_range = is_last && step.is_last;
+      RS_RETURN_IF_ERROR(append_segment({step.size_bytes}, merge_step, ends_range, {}));
     }
     return {};
   }

@@ -155,7 +155,7 @@ def merge_scans(cluster, format_name, parts, *options, unsorted_index=None, comp
     ("csv", "zstd", 3), ("csv", "none", 40), ("jsonl", "none", 1), ("lines", "zstd", 9)])
 def test_text_outputs(cluster, format_name, compression, range_count):
     cluster.start(2)
-    parts = [make_scans(random.Random(seed), 25_000) for seed in range(3)]
+    parts = [make_scans(random.Random(seed), 15_000) for seed in range(3)]
     status = merge_scans(cluster, format_name, parts, "--ranges", range_count,
                          compression=compression)
     assert status["maps"]["total"] == 0

@@ -47,6 +47,14 @@ void log_input_change(Context& context, const proto::JobRecord& job,
   context.update_job(job, std::move(record));
 }
 
+// The samples depend on the job's other outputs, and on no record.
+bool has_same_order(const proto::SortedRange& left, const proto::SortedRange& right) {
+  return left.block_digest() == right.block_digest() &&
+         left.first_ordinal() == right.first_ordinal() &&
+         left.sources().seed() == right.sources().seed() &&
+         left.retractions().SerializeAsString() == right.retractions().SerializeAsString();
+}
+
 // Returns InputFile.checksum, which a published input list has only in the range's digest.
 uint64_t get_range_checksum(const proto::InputFile& file) {
   return file.checksum() != 0 || file.sorted_output_url().empty() ? file.checksum()
@@ -149,12 +157,13 @@ InputDifference::InputDifference(const proto::JobRecord& job,
     const bool has_same_hashes =
         job.state() == proto::SUCCEEDED ||
         std::ranges::equal(file.expected_hashes(), pinned.expected_hashes());
-    if (has_same_size && has_same_hashes && is_pinned_version(pinned.version(), file.version()))
+    const bool has_same_range =
+        !pinned.has_sorted_range() || has_same_order(pinned.sorted_range(), file.sorted_range());
+    if (has_same_size && has_same_hashes && has_same_range &&
+        is_pinned_version(pinned.version(), file.version()))
       continue;
     if (!has_same_size || !has_same_hashes || file.header_bytes() != pinned.header_bytes() ||
-        file.checksum() != get_range_checksum(pinned) ||
-        (pinned.has_sorted_range() &&
-         pinned.sorted_range().SerializeAsString() != file.sorted_range().SerializeAsString())) {
+        file.checksum() != get_range_checksum(pinned) || !has_same_range) {
       resized_indexes.push_back(index);
     } else {
       other_versions.emplace_back(index, file.version());

@@ -47,7 +47,8 @@ class InputSeal {
   // As get_map_state, when the listing in flight was requested.
   std::optional<std::pair<size_t, uint64_t>> listed_map_state_;
   std::optional<proto::InputSet> input_;
-  bool is_accepted_ = false;  // Of input_.
+  uint64_t retracted_count_ = 0;  // Records in input_ that the reducers omit.
+  bool is_accepted_ = false;      // Of input_.
   bool is_prepared_ = false;
 };
 

@@ -19,6 +19,7 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
   uint64_t input_count = 0;
   uint64_t input_checksum = 0;
   uint64_t record_bytes = 0;
+  uint64_t retracted_count = 0;
   for (const auto& [split_id, split] : job.mapped_splits()) {
     for (const proto::RunSummary& run : split.runs()) {
       input_count += run.record_count();
@@ -30,15 +31,20 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
     input_count += run.record_count;
     input_checksum += run.checksum;
     record_bytes += run.unit_count;
+    retracted_count += run.retractions.record_count();
   }
   // Text may have headers, blank lines and rejected records, and lack its last terminator.
-  const uint64_t input_bytes = job.request().has_text_format() ? record_bytes : job.input_bytes();
+  const uint64_t input_bytes =
+      job.request().has_text_format()
+          ? record_bytes
+          : job.input_bytes() - retracted_count * job.request().record_size();
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;
   const std::string* previous_key = nullptr;
   for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
     const proto::RangeFile& file = job.accepted_files().at(index);
+    if (file.record_count() == 0) continue;
     if (file.last_key() < file.first_key() ||
         (previous_key != nullptr && file.first_key() < *previous_key)) {
       return fmt::format("range_index={} is out of order", index);
@@ -49,7 +55,10 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
                   job.request().text_format().header().size();
     checksum += file.checksum();
   }
-  if (record_count == input_count && size_bytes == input_bytes && checksum == input_checksum)
+  // The size of retracted text is unknown.
+  const bool has_input_size =
+      size_bytes == input_bytes || (job.request().has_text_format() && retracted_count > 0);
+  if (record_count == input_count && has_input_size && checksum == input_checksum)
     return std::nullopt;
   return fmt::format(
       "output has record_count={} checksum={:016x} size_bytes={}, but input has record_count={} "
@@ -66,6 +75,7 @@ void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& deci
   };
   for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
     const proto::RangeFile& file = job.accepted_files().at(index);
+    if (file.record_count() == 0) continue;
     add_url(file.url());
     if (file.has_block_checksums_url()) add_url(file.block_checksums_url());
     if (!file.sources().url().empty()) add_url(file.sources().url());
@@ -83,7 +93,8 @@ OutputCommit::OutputCommit(ExecutionContext& job)
   const std::set<uint64_t> decided_hashes(record.committed_url_hashes().begin(),
                                           record.committed_url_hashes().end());
   for (const auto& [index, file] : record.accepted_files()) {
-    if (decided_hashes.empty() || decided_hashes.contains(proto::hash_committed_url(file.url()))) {
+    if (decided_hashes.empty() || file.record_count() == 0 ||
+        decided_hashes.contains(proto::hash_committed_url(file.url()))) {
       verified_urls_.insert(file.url());
     }
   }

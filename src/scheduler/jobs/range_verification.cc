@@ -45,7 +45,7 @@ TaskSet::Policy RangeVerification::create_policy() {
 }
 
 bool RangeVerification::needs_read(const proto::RangeFile& file) const {
-  return !(options_.trusts_uploads && file.has_stored_checksum()) &&
+  return file.record_count() > 0 && !(options_.trusts_uploads && file.has_stored_checksum()) &&
          !verified_urls_.contains(file.url());
 }
 

@@ -1,0 +1,87 @@
+#include "sync/dataset_export.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "dataset/record_totals.h"
+#include "dataset/source_indexes.h"
+#include "output/pinned_url.h"
+#include "proto/persistent_state.h"
+#include "storage/url.h"
+#include "sync/transaction_runner.h"
+
+namespace rangesort::sync {
+namespace {
+
+using dataset::OutputSelection;
+using dataset::SelectedOutputs;
+
+Result<SelectedOutputs> select_outputs(OutputSelection& selection, const ExportOptions& options) {
+  RS_ASSIGN_OR_RETURN(const auto outputs, selection.select_partitions(options.partition_glob));
+  if (outputs && !outputs->empty()) return *outputs;
+  return make_error(StatusCode::kInvalidArgument, "version={} of dataset={} has no output{}{}",
+                    selection.get_snapshot().version(), options.root_url,
+                    options.partition_glob.empty() ? "" : " that matches --partition ",
+                    options.partition_glob);
+}
+
+Status check_no_warnings(const OutputSelection& selection) {
+  std::vector<std::string> warnings = selection.list_warnings(/*has_outputs=*/false);
+  std::ranges::move(selection.list_warnings(/*has_outputs=*/true), std::back_inserter(warnings));
+  if (warnings.empty()) return {};
+  return make_error(StatusCode::kFailedPrecondition, "--strict: {}", absl::StrJoin(warnings, "; "));
+}
+
+// Returns the version that an existing export has, if the selected outputs have the same totals.
+// Entries for other partitions, tags and compactions then do not make its command fail.
+std::optional<uint64_t> find_equal_version(const ExportOptions& options,
+                                           const SelectedOutputs& outputs) {
+  const Result<output::Manifest> manifest = output::read_manifest(options.output_url);
+  if (!manifest.ok() || manifest->input_urls.empty()) return std::nullopt;
+  proto::RecordTotals totals;
+  for (const dataset::SelectedOutput& output : outputs) {
+    dataset::add_totals(totals, dataset::get_live_totals(*output.entry));
+  }
+  const output::PinnedUrl url = output::split_pinned_url(manifest->input_urls.front());
+  const bool is_equal = storage::is_below_url(url.text, options.root_url) &&
+                        totals.record_count() == manifest->record_count &&
+                        totals.checksum() == manifest->checksum;
+  return is_equal ? url.version : std::nullopt;
+}
+
+}  // namespace
+
+Result<ExportResult> export_partitions(const ExportOptions& options,
+                                       const ClusterOptions& cluster_options,
+                                       client::SignalStopSource& stop) {
+  if (options.output_url == options.root_url ||
+      storage::is_below_url(options.output_url, options.root_url)) {
+    return make_error(StatusCode::kInvalidArgument, "--output {} must be outside dataset={}",
+                      options.output_url, options.root_url);
+  }
+  RS_ASSIGN_OR_RETURN(auto selection, OutputSelection::open(options.root_url, options.version));
+  RS_ASSIGN_OR_RETURN(SelectedOutputs outputs, select_outputs(selection, options));
+  if (options.is_strict) RS_RETURN_IF_ERROR(check_no_warnings(selection));
+  JobCluster cluster(cluster_options, options.root_url, stop, options.output_url);
+  if (!options.version && !cluster.is_local()) {
+    // An interrupted command has left it, and the dataset may have a later version by now.
+    RS_ASSIGN_OR_RETURN(const auto job, cluster.find_open_job(options.output_url));
+    if (job && proto::is_unfinished(job->state())) {
+      RS_RETURN_IF_ERROR(follow_job(cluster, {}, job->job_id()).status);
+    }
+  }
+  if (const auto version = options.version ? std::nullopt : find_equal_version(options, outputs)) {
+    RS_ASSIGN_OR_RETURN(selection, OutputSelection::open(options.root_url, *version));
+    RS_ASSIGN_OR_RETURN(outputs, select_outputs(selection, options));
+  }
+  RS_ASSIGN_OR_RETURN(proto::JobRequest request,
+                      make_merge_request(selection, outputs, options.merge));
+  request.set_output_url(options.output_url);
+  cluster.complete_request(request);
+  JobOutcome outcome = run_job(cluster, request);
+  RS_RETURN_IF_ERROR(outcome.status);
+  return ExportResult{selection.get_snapshot().version(), std::move(outcome.job)};
+}
+
+}  // namespace rangesort::sync
