@@ -1,6 +1,7 @@
 #include "console/job_monitor.h"
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/units.h"
 #include "console/job_report.h"
@@ -45,7 +46,12 @@ Status JobMonitor::wait_for_end() {
     proto::ClientRequest request;
     request.mutable_wait()->set_job_id(job_.job_id());
     request.mutable_wait()->set_timeout_ms(kProgressIntervalMs);
+    const bool had_ended = has_ended();
     status = update_job(request);
+    // After a failed cleanup, the coordinator answers at once.
+    if (had_ended && !job_.cleaned_up()) {
+      std::this_thread::sleep_until(now + std::chrono::milliseconds(kProgressIntervalMs));
+    }
     if (absl::IsNotFound(status) && submission_.has_submit() && !has_ended()) {
       print_warning("the coordinator lost the job; submitting it again");
       status = update_job(submission_);

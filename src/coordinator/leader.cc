@@ -139,6 +139,7 @@ void Leader::start_request(scheduler::SessionId session_id, const proto::ClientR
       pending.submission.emplace().set_output_url(request.submit().output_url());
       *pending.submission->mutable_dataset() = request.submit().dataset();
     }
+    scheduler_.handle_inspection_start();
     start_inspections();
   } else if (request.has_cancel_job_id()) {
     start_cancellation(request_id, request);

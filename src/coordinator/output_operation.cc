@@ -45,6 +45,8 @@ using scheduler::OutputResult;
 // kCheck returns, so that the job can report it, be cancelled or be suspended. The next one waits
 // again.
 constexpr std::chrono::seconds kListingWait{10};
+// The number of keys that a store lists in one reply.
+constexpr size_t kListingPageSize = 1000;
 
 // A job that release 1.3 accepted with --exclude-sorted finishes with the files that it has pinned.
 // Any other file may be in an excluded output.
@@ -250,11 +252,9 @@ Result<bool> is_intact(storage::OutputStorage& storage, const proto::JobRecord& 
   return file.ok() && is_expected(*file);
 }
 
-// Returns kAlreadyExists if the output holds other data.
 Result<std::vector<uint32_t>> find_damaged_ranges(storage::OutputStorage& storage,
-                                                  const proto::JobRecord& job) {
-  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
-                      storage.list_staged_files(job.request().output_url(), job.staging_url()));
+                                                  const proto::JobRecord& job,
+                                                  std::span<const storage::FileInfo> files) {
   std::vector<uint32_t> damaged_indexes;
   for (const auto& [range_index, accepted] : job.accepted_files()) {
     RS_ASSIGN_OR_RETURN(
@@ -292,13 +292,28 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::OutputStorage& storag
   return damaged_indexes;
 }
 
-OutputResult check_output(storage::OutputStorage& storage, const proto::JobRecord& job) {
-  Result<std::vector<uint32_t>> damaged_indexes = find_damaged_ranges(storage, job);
-  if (absl::IsAlreadyExists(damaged_indexes.status())) {
-    return {.manifest = ManifestState::kForeign};
+// The cleanup is repeated with a whole listing, but not by a coordinator that stops with its job.
+std::optional<std::vector<std::string>> list_unaccepted_urls(
+    const proto::JobRecord& job, std::span<const storage::FileInfo> files) {
+  if (files.size() <= kListingPageSize || job.request().stops_with_client()) return std::nullopt;
+  absl::flat_hash_set<std::string_view> accepted_urls;
+  for (const auto& [index, file] : job.accepted_files()) accepted_urls.insert(file.url());
+  std::vector<std::string> urls;
+  for (const storage::FileInfo& file : files) {
+    if (!accepted_urls.contains(file.url)) urls.push_back(file.url);
   }
+  return urls;
+}
+
+OutputResult check_output(storage::OutputStorage& storage, const proto::JobRecord& job) {
+  const Result<std::vector<storage::FileInfo>> files =
+      storage.list_staged_files(job.request().output_url(), job.staging_url());
+  if (absl::IsAlreadyExists(files.status())) return {.manifest = ManifestState::kForeign};
+  if (!files.ok()) return {.status = files.status()};
+  Result<std::vector<uint32_t>> damaged_indexes = find_damaged_ranges(storage, job, *files);
   if (!damaged_indexes.ok()) return {.status = damaged_indexes.status()};
-  return {.damaged_range_indexes = *std::move(damaged_indexes)};
+  return {.damaged_range_indexes = *std::move(damaged_indexes),
+          .unaccepted_urls = list_unaccepted_urls(job, *files)};
 }
 
 bool is_publishable(const OutputResult& check) {
@@ -359,9 +374,10 @@ OutputResult publish_output(storage::OutputStorage& storage,
 // The commit record decides what stays, because a user may have moved or replaced the manifest. A
 // manifest can only retain more: a log that was lost or restored from a backup lacks the record.
 // A dataset's log has every commit, so it overrides the record.
-OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto::JobRecord& job,
-                                   const std::optional<output::Manifest>& manifest,
-                                   bool keeps_unfinished_marker) {
+OutputResult delete_unlisted_files(storage::OutputStorage& storage,
+                                   const scheduler::OutputOperation& operation,
+                                   const std::optional<output::Manifest>& manifest) {
+  const proto::JobRecord& job = operation.job;
   OutputResult result;
   if (manifest) result = confirm_manifest(storage, job, *manifest);
   if (!result.status.ok()) return result;
@@ -397,14 +413,18 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto:
       retained_hashes.insert(proto::hash_committed_url(url));
     }
   }
-  if (keeps_unfinished_marker && !manifest) {
+  if (operation.keeps_unfinished_marker && !manifest) {
     retained_hashes.insert(proto::hash_committed_url(
         storage::join_url(job.staging_url(), storage::kUnfinishedMarkerName)));
   }
-  result.status = storage.delete_staging(job.staging_url(), [&](const std::string& url) {
+  const auto is_retained = [&](const std::string& url) {
     return retained_hashes.contains(proto::hash_committed_url(url)) ||
            (retains_metadata && storage::get_base_name(url).starts_with('_'));
-  });
+  };
+  result.status =
+      operation.unaccepted_urls && has_one_publication
+          ? storage.delete_known_staging(job.staging_url(), *operation.unaccepted_urls, is_retained)
+          : storage.delete_staging(job.staging_url(), is_retained);
   return result;
 }
 
@@ -417,7 +437,7 @@ OutputResult clean_up_job(storage::OutputStorage& storage,
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return {.status = manifest.status()};
   OutputResult result =
-      delete_unlisted_files(storage, job, *manifest, operation.keeps_unfinished_marker);
+      delete_unlisted_files(storage, operation, *manifest);
   result.status.Update(status);
   for (const std::string& url : proto::list_run_directory_urls(job)) {
     result.status.Update(storage::delete_run_directory(url));

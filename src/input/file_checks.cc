@@ -15,6 +15,7 @@
 #include "input/record_framing.h"
 #include "input/text_layout.h"
 #include "proto/input_file.h"
+#include "proto/pinned_inputs.h"
 #include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/outage_detector.h"
@@ -25,6 +26,8 @@ namespace {
 
 // One round of concurrent reads finds a wrong --record-size or format before any work.
 constexpr size_t kInspectedFileCount = kStorageConcurrency;
+// With more files, many workers may be waiting while the listing of the seal repeats those reads.
+constexpr size_t kMaxReinspectedInputCount = 64;
 
 using Files = std::vector<const proto::InputFile*>;
 
@@ -82,6 +85,18 @@ auto inspect_files(const Files& files, const auto& check_file) {
   }).IgnoreError();
   std::erase_if(results, [](const auto& result) { return result.second.ok(); });
   return results;
+}
+
+// A map has checked all of such an object, and its ETag identifies its content.
+void remove_mapped_objects(const proto::JobRecord& job, Files& files) {
+  if (files.empty() || !is_s3_url(files.front()->url())) return;
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& pinned : inputs.get_files()) {
+    if (!pinned.has_digest() || !is_s3_url(pinned.url())) continue;
+    std::erase_if(files, [&](const proto::InputFile* file) {
+      return file->url() == pinned.url() && file->version() == pinned.version();
+    });
+  }
 }
 
 // A restored object keeps its storage class, so only a read tells whether it is available.
@@ -173,7 +188,7 @@ void check_description_files(const proto::JobRequest& request, InputSelection& s
   }
 }
 
-void check_files(const proto::JobRequest& request, InputSelection& selection) {
+void check_files(const proto::JobRequest& request, const proto::JobRecord& job, InputSelection& selection) {
   const RecordFormat format{request.record_size(), request.input_options().record_terminator()};
   check_distinct_files(selection.files, selection.refusals);
   check_names(request, selection);
@@ -201,6 +216,7 @@ void check_files(const proto::JobRequest& request, InputSelection& selection) {
   for (size_t index = 0; index < count; ++index) {
     sample.push_back(record_files[index * record_files.size() / count]);
   }
+  if (record_files.size() > kMaxReinspectedInputCount) remove_mapped_objects(job, sample);
   const Result<text::RecordSyntax> syntax =
       text::RecordSyntax::parse(proto::make_record_format(request));
   const auto check_head = [&](const proto::InputFile& file) {

@@ -10,7 +10,8 @@ namespace rangesort::input {
 void check_description_files(const proto::JobRequest& request, InputSelection& selection);
 
 // Checks the name and the size of every file, and the start of a few. Maps check all content.
-// Adds to the refusals and the bad files. For --prepare, skips unfinished uploads.
-void check_files(const proto::JobRequest& request, InputSelection& selection);
+// Adds to the refusals and the bad files. For --prepare, skips unfinished uploads. `job` is as in
+// ListingContext.
+void check_files(const proto::JobRequest& request, const proto::JobRecord& job, InputSelection& selection);
 
 }  // namespace rangesort::input

@@ -230,14 +230,14 @@ void add_superseded_files(const proto::JobRecord& job, const InputSelection& sel
   }
 }
 
-Result<InputListing> check_selection(const proto::JobRequest& request, InputSelection selection) {
+Result<InputListing> check_selection(const proto::JobRequest& request, const proto::JobRecord& job, InputSelection selection) {
   InputListing listing{.notices = std::move(selection.notices),
                        .provenance = std::move(selection.provenance),
                        .sorted_urls = std::move(selection.sorted_urls),
                        .format = proto::make_record_format(request),
                        .is_complete = selection.omissions.get_count() == 0};
   describe_sorted_ranges(request, selection);
-  check_files(request, selection);
+  check_files(request, job, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
   settle_bad_files(request, selection, listing);
   report_unused_patterns(request.input_options(), selection, listing);
@@ -287,13 +287,13 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   storage::wait_for_version_resolution(selection.files);
   // A job's own listings keep its format.
   if (!request.has_text_format() || !context.job->job_id().empty()) {
-    return check_selection(request, std::move(selection));
+    return check_selection(request, *context.job, std::move(selection));
   }
   RS_ASSIGN_OR_RETURN(const proto::RecordFormat format,
                       resolve_text_format(request, selection, context.known_format));
   proto::JobRequest resolved_request = request;
   proto::set_record_format(format, resolved_request);
-  return check_selection(resolved_request, std::move(selection));
+  return check_selection(resolved_request, *context.job, std::move(selection));
 }
 
 Result<InputListing> list_inputs(const proto::JobRequest& request) {

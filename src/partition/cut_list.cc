@@ -18,10 +18,13 @@ std::string encode_cuts(std::span<const sort::Cut> cuts, uint32_t key_size) {
     if (key_size != sort::kVariableKeySize) key = key.substr(0, key.find_last_not_of('\0') + 1);
     const size_t shared_size = std::ranges::mismatch(key, previous_key).in1 - key.begin();
     output.WriteVarint32(shared_size);
-    output.WriteVarint32(key.size() - shared_size);
+    const bool is_within_key = cut.run_id != 0 || cut.ordinal != 0;
+    output.WriteVarint32(2 * (key.size() - shared_size) + (is_within_key ? 1 : 0));
     output.WriteRaw(key.data() + shared_size, static_cast<int>(key.size() - shared_size));
-    output.WriteVarint32(cut.run_id);
-    output.WriteVarint64(cut.ordinal);
+    if (is_within_key) {
+      output.WriteVarint32(cut.run_id);
+      output.WriteVarint64(cut.ordinal);
+    }
     previous_key = key;
   }
   output.Trim();
@@ -37,15 +40,15 @@ bool CutDecoder::read_cuts(uint64_t max_count, std::vector<sort::Cut>& cuts) {
       key_size_ == sort::kVariableKeySize ? sort::kMaxCutKeySize + 1 : key_size_;
   for (const size_t start = offset_; max_count > 0 && !is_at_end(); --max_count) {
     uint32_t shared_size = 0;
-    uint32_t suffix_size = 0;
+    uint32_t suffix_tag = 0;
     sort::Cut cut;
-    if (!input.ReadVarint32(&shared_size) || !input.ReadVarint32(&suffix_size) ||
-        shared_size > key_.size() || suffix_size > max_key_size - shared_size) {
-      return false;
-    }
+    if (!input.ReadVarint32(&shared_size) || !input.ReadVarint32(&suffix_tag)) return false;
+    const uint32_t suffix_size = suffix_tag / 2;
+    const bool is_within_key = suffix_tag % 2 != 0;
+    if (shared_size > key_.size() || suffix_size > max_key_size - shared_size) return false;
     key_.resize(shared_size + suffix_size);
     if (!input.ReadRaw(key_.data() + shared_size, static_cast<int>(suffix_size)) ||
-        !input.ReadVarint32(&cut.run_id) || !input.ReadVarint64(&cut.ordinal)) {
+        (is_within_key && (!input.ReadVarint32(&cut.run_id) || !input.ReadVarint64(&cut.ordinal)))) {
       return false;
     }
     if (key_size_ != sort::kVariableKeySize) key_.resize(key_size_, '\0');

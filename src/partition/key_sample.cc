@@ -31,6 +31,14 @@ constexpr uint64_t kMaxUrlBytesPerTask = kMiB;
 constexpr int kExtentsPerSplit = 32;
 constexpr int kMaxS3ExtentsPerSplit = 4;
 constexpr int kMaxS3ExtentCount = 1024;
+// The heads of streams are a biased sample, so more of them rarely give better cuts. See
+// journal/coordinator-waits.md.
+constexpr uint64_t kMaxStreamSampleBytes = 8 * kMiB;
+
+bool is_seekable(const proto::InputFile& file) {
+  return !proto::is_compressed(file) ||
+         (file.compression() == proto::COMPRESSION_ZSTD && file.frame_count() > 1);
+}
 
 class SortedSample {
  public:
@@ -105,13 +113,21 @@ KeySample::KeySample(const proto::JobRecord& job, const sort::RecordFormat& form
   if (partition_count <= 1 || job.splits().empty()) return;
   const uint64_t record_count = plan.input_bytes() / layout.get_record_size();
   if (record_count == 0) return;
-  const uint64_t sample_count = choose_sample_count(partition_count, record_count, layout);
+  uint64_t url_bytes = 0;
+  uint64_t stream_bytes = 0;
+  for (const proto::InputFile& file : inputs_.get_files()) {
+    url_bytes += file.url().size();
+    if (!is_seekable(file)) stream_bytes += file.size_bytes();
+  }
+  uint64_t sample_count = choose_sample_count(partition_count, record_count, layout);
+  if (stream_bytes > job.input_bytes() / 2) {
+    sample_count = std::min(sample_count, std::max(kMaxStreamSampleBytes / layout.get_key_size(),
+                                                   partition_count * kMinSamplesPerPart));
+  }
   // A task's records must fit in half a slot. Its splits may be twice as large as the mean.
   const uint64_t max_count_per_task = std::min(plan.slot_bytes() / 2 / layout.get_record_size(),
                                                kMaxKeyBytesPerTask / layout.get_key_size());
   const uint64_t split_count = job.splits_size();
-  uint64_t url_bytes = 0;
-  for (const proto::InputFile& file : inputs_.get_files()) url_bytes += file.url().size();
   const uint64_t file_count = std::max<uint64_t>(inputs_.get_count(), 1);
   const uint64_t extent_count = std::min(sample_count, file_count + kExtentsPerSplit * split_count);
   task_count_ = std::min<uint64_t>(
@@ -169,11 +185,8 @@ void KeySample::append_split_extents(uint32_t split_index, Extents& extents) con
       if (std::exchange(previous_source, &source) != &source || !is_compressed) {
         proto::Extent& extent = *extents.Add();
         *extent.mutable_file() = source.file();
-        const bool is_seekable =
-            !is_compressed || (source.file().compression() == proto::COMPRESSION_ZSTD &&
-                               source.file().frame_count() > 1);
         extent.set_offset_bytes(source.offset_bytes() +
-                                (is_seekable ? (position - *(next_start - 1)) * record_size : 0));
+                                (is_seekable(source.file()) ? (position - *(next_start - 1)) * record_size : 0));
       }
       proto::Extent& extent = *extents.rbegin();
       extent.set_size_bytes(extent.size_bytes() + count * record_size);
@@ -195,6 +208,8 @@ proto::Partitioning KeySample::choose_partitioning() const {
   const SortedSample sample(keys_.empty() ? zero_key : keys_, layout_, first_field_);
   std::vector<std::pair<sort::Cut, bool>> cuts;  // With is_inner_cut.
   bool is_inner = false;
+  const bool shortens_cuts =
+      job_.plan().range_count() >= kMinRangesForShortCuts && !job_.request().has_text_format();
   // Adds the cuts around the records that share the first `size` bytes of a key.
   const auto add_edges = [&](size_t rank, size_t size) {
     cuts.emplace_back(get_value_start(sample.get_key(rank), size), is_inner);
@@ -205,8 +220,13 @@ proto::Partitioning KeySample::choose_partitioning() const {
   const auto add_cut = [&](size_t rank) {
     if (rank > 0 && sample.get_key(rank - 1) == sample.get_key(rank)) add_edges(rank, key_size);
     const bool starts_value = sample.is_value_start(rank);
-    cuts.emplace_back(get_value_start(sample.get_key(rank),
-                                      starts_value ? sample.get_value_size(rank) : key_size),
+    // The start of a repeated value may be needed to measure it.
+    const bool is_shortened = shortens_cuts && starts_value && rank > 0 &&
+                              rank + 1 < sample.get_size() && sample.is_value_start(rank + 1);
+    cuts.emplace_back(is_shortened
+                          ? get_shortest_separator(sample.get_key(rank - 1), sample.get_key(rank))
+                          : get_value_start(sample.get_key(rank),
+                                            starts_value ? sample.get_value_size(rank) : key_size),
                       is_inner);
     return starts_value;
   };

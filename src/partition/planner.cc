@@ -79,7 +79,6 @@ constexpr uint64_t kMaxPlausibleRatio = 64;
 
 // n samples per part give a relative size error of 1 / sqrt(n).
 constexpr uint64_t kPreferredSamplesPerPart = 2500;
-constexpr uint64_t kMinSamplesPerPart = 40;
 constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
 constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 

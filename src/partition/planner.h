@@ -11,6 +11,9 @@
 
 namespace rangesort::partition {
 
+// A sample has this many keys for each window, unless that exceeds a limit of its size.
+inline constexpr uint64_t kMinSamplesPerPart = 40;
+
 struct WorkerCapacity {
   uint64_t memory_bytes;
   uint32_t thread_count;

@@ -521,11 +521,15 @@ void Rebalancer::propose_cuts(const Gap& gap, const std::vector<sort::Cut>& samp
     start = end;
   }
   const auto propose_sample = [&](double index, uint64_t tolerance) {
-    const sort::Cut& sample =
-        samples[static_cast<size_t>(std::clamp(index, 0.0, samples.size() - 1.0))];
+    const auto sample_index = static_cast<size_t>(std::clamp(index, 0.0, samples.size() - 1.0));
+    const sort::Cut& sample = samples[sample_index];
     const size_t match_count = std::ranges::upper_bound(samples, get_value(sample), {}, get_value) -
                                std::ranges::lower_bound(samples, get_value(sample), {}, get_value);
-    sort::Cut value_start = get_position_before_value(sample);
+    const bool is_shortened = match_count == 1 && sample_index > 0 && !has_rows() &&
+                              parameters_.range_count >= kMinRangesForShortCuts;
+    sort::Cut value_start = is_shortened
+                                ? get_shortest_separator(samples[sample_index - 1].key, sample.key)
+                                : get_position_before_value(sample);
     if ((match_count - 1) * stride <= tolerance && !ranks_.contains(value_start)) {
       proposed_cuts_.push_back(std::move(value_start));
       return;

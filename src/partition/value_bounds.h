@@ -1,6 +1,7 @@
 // The cuts around all records that share the first field of their key.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -16,6 +17,15 @@ inline sort::Cut get_value_start(std::string_view key, size_t value_size) {
   sort::Cut position{std::string(key.substr(0, value_size))};
   position.key.resize(key.size(), '\0');
   return position;
+}
+
+// With fewer ranges, the size of a query does not matter.
+inline constexpr uint32_t kMinRangesForShortCuts = 500;
+
+// Returns the position after `lower_key` and before `key` that has the most trailing zeros, which
+// encode_cuts omits. Requires: the value of `lower_key` is smaller.
+inline sort::Cut get_shortest_separator(std::string_view lower_key, std::string_view key) {
+  return get_value_start(key, std::ranges::mismatch(key, lower_key).in1 - key.begin() + 1);
 }
 
 // Returns the position after all records with the value of `key`, unless it is the largest value.

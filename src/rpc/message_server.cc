@@ -135,6 +135,16 @@ class EpollMessageServer final : public MessageServer {
     callbacks_.on_close(session_id, node.mapped()->is_closing ? Status() : reason);
   }
 
+  // Only a frame for several sessions is worth the time. See journal/coordinator-waits.md.
+  Frame compress_if_repeated(Frame frame) {
+    if (frame != std::exchange(last_frame_, frame).lock()) {
+      compressed_frame_.reset();
+      return frame;
+    }
+    if (compressed_frame_ == nullptr) compressed_frame_ = compress_frame(std::move(frame));
+    return compressed_frame_;
+  }
+
   // Queues all posted frames before writing any, so that a session's frames share packets.
   void apply_commands() {
     if (!has_commands_) return;
@@ -156,8 +166,8 @@ class EpollMessageServer final : public MessageServer {
                                   "the peer is not reading: queued_bytes={} exceeds {}",
                                   session->queued_bytes, kMaxQueuedBytes));
       } else {
-        session->queued_bytes += command.frame->size();
-        session->queue.push_back(std::move(command.frame));
+        session->queue.push_back(compress_if_repeated(std::move(command.frame)));
+        session->queued_bytes += session->queue.back()->size();
       }
     }
     for (const Command& command : commands) {
@@ -214,6 +224,8 @@ class EpollMessageServer final : public MessageServer {
   // Used only by the event thread.
   net::Acceptor acceptor_;
   absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
+  std::weak_ptr<const std::string> last_frame_;
+  Frame compressed_frame_;  // Of last_frame_, or null.
   SessionId next_session_id_ = 1;
   Clock::time_point next_limit_log_time_;
   std::vector<SessionId> readable_sessions_;

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <random>
 #include <thread>
 
 #include "net/tls_stream.h"
@@ -44,7 +45,9 @@ class MessageServerTest : public testing::Test {
     callbacks.on_frame = [this](SessionId session_id, const std::string& payload) {
       proto::JobEvent message;
       EXPECT_TRUE(message.ParseFromString(payload));
-      server_->send_frame(session_id, make_frame(message));
+      const Frame frame = make_frame(message);
+      server_->send_frame(session_id,
+                          message.message().starts_with("compress") ? compress_frame(frame) : frame);
       if (message.message() == "close") server_->close_session(session_id);
     };
     callbacks.on_close = [this](SessionId session_id, const Status& reason) {
@@ -104,6 +107,47 @@ TEST_F(MessageServerTest, EchoesFramesOfAnySize) {
   EXPECT_EQ(connection->get_local_address().host, "127.0.0.1");
 }
 
+TEST_F(MessageServerTest, EchoesCompressedFrames) {
+  const auto connection = connect(net::PeerRole::kWorker);
+  const std::string repetitive_text = "compress" + std::string(1'000'000, 'x');
+  std::string random_text = "compress";
+  std::minstd_rand random(1);
+  while (random_text.size() < 100'000) random_text += static_cast<char>(random() >> 8);
+  EXPECT_LT(compress_frame(make_frame(make_message(repetitive_text)))->size(), 1000U);
+  EXPECT_EQ(*compress_frame(make_frame(make_message(random_text))),
+            *make_frame(make_message(random_text)));
+  for (const std::string& text : {repetitive_text, random_text, std::string("compress")}) {
+    expect_echo(*connection, text);
+  }
+}
+
+TEST_F(MessageServerTest, SendsRepeatedAndAlternatingFrames) {
+  const auto connection = connect();
+  expect_echo(*connection, "open");
+  const std::array texts = {std::string(100'000, 'a'), std::string(100'000, 'b')};
+  const std::array frames = {make_frame(make_message(texts[0])), make_frame(make_message(texts[1]))};
+  for (const size_t index : {0, 0, 0, 1, 1, 0, 1}) {
+    server_->send_frame(1, frames.at(index));
+    proto::JobEvent reply;
+    ASSERT_EQ(connection->receive_message(reply, kTimeout), Status());
+    EXPECT_TRUE(reply.message() == texts.at(index));
+  }
+}
+
+TEST_F(MessageServerTest, RefusesMalformedCompressedFrames) {
+  const std::string frame = *compress_frame(make_frame(make_message(std::string(100'000, 'x'))));
+  SessionId session_id = 0;
+  for (const size_t offset : {kFrameHeaderBytes, kFrameHeaderBytes + 5}) {
+    const auto connection = connect();
+    expect_echo(*connection, "open");
+    auto damaged_frame = std::make_shared<std::string>(frame);
+    (*damaged_frame)[offset] ^= 1;  // The magic number, and then the content size.
+    server_->send_frame(++session_id, damaged_frame);
+    proto::JobEvent reply;
+    EXPECT_EQ(connection->receive_message(reply, kTimeout).code(), StatusCode::kDataLoss);
+  }
+}
+
 TEST_F(MessageServerTest, KeepsOrderOfConcurrentSenders) {
   constexpr int kMessageCount = 2000;
   const auto connection = connect();
@@ -145,8 +189,9 @@ TEST_F(MessageServerTest, WritesQueuedFramesBeforeClosing) {
 TEST_F(MessageServerTest, ClosesSessionThatDoesNotRead) {
   const auto connection = connect();
   expect_echo(*connection, "hello");
-  const Frame frame = make_frame(make_message(std::string(1 << 20, 'x')));
-  for (int count = 0; count < 400; ++count) server_->send_frame(1, frame);
+  const proto::JobEvent message = make_message(std::string(1 << 20, 'x'));
+  const std::array frames = {make_frame(message), make_frame(message)};  // A repetition would shrink.
+  for (int count = 0; count < 400; ++count) server_->send_frame(1, frames.at(count % 2));
   EXPECT_EQ(wait_for_close(1).code(), StatusCode::kResourceExhausted);
   expect_echo(*connect(), "hello");
 }

@@ -187,6 +187,9 @@ std::optional<OutputResult> Context::poll_output_operation(
       operation.discarded_urls = std::move(entry.mapped());
     }
   }
+  if (auto entry = unaccepted_urls_.extract(job.job_id())) {
+    operation.unaccepted_urls = std::move(entry.mapped());
+  }
   if (kind == OutputOperation::Kind::kCleanUp && job.state() != proto::SUCCEEDED) {
     const proto::JobRecord& latest = *find_latest_job(job.request().output_url());
     operation.keeps_unfinished_marker = job.state() == proto::FAILED && &latest == &job;

@@ -76,12 +76,20 @@ class Context {
   bool has_discarded_files(const std::string& job_id) const {
     return discarded_urls_.contains(job_id);
   }
+  // Passes OutputOperation::unaccepted_urls to the job's next kCleanUp.
+  void set_unaccepted_urls(const std::string& job_id, std::vector<std::string> urls) {
+    unaccepted_urls_[job_id] = std::move(urls);
+  }
   // Whether the job's kListInput has been in flight for kPolicy.storage_outage_timeout.
   bool has_overdue_listing(const std::string& job_id) const;
 
   // Whether a client has submitted or awaited a job in this epoch.
   bool has_client() const { return has_client_; }
   void record_client() { has_client_ = true; }
+
+  // When the last submission of this epoch arrived.
+  Instant get_inspection_time() const { return inspection_time_; }
+  void record_inspection() { inspection_time_ = now_; }
 
   void set_log_error(const Status& status) { log_error_ = status; }
   bool is_log_blocked() const { return !log_error_.ok(); }
@@ -109,6 +117,7 @@ class Context {
   SchedulerOptions options_;
   proto::PersistentState state_;
   Instant now_;
+  Instant inspection_time_;
   std::vector<Effect> effects_;
   uint64_t last_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
@@ -116,6 +125,7 @@ class Context {
   std::map<std::string, OutputState> output_states_;
   // By job id; see OutputOperation. They are not logged, since the job's cleanup deletes them too.
   std::map<std::string, std::vector<std::string>> discarded_urls_;
+  std::map<std::string, std::vector<std::string>> unaccepted_urls_;  // Likewise.
   Status log_error_;
   bool has_client_ = false;
 };

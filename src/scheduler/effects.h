@@ -104,6 +104,8 @@ struct OutputOperation {
   // For kPrepare: the accepted files of an earlier plan or seal, which take space from the new
   // ones.
   std::vector<std::string> discarded_urls;
+  // For the first kCleanUp after a publication: that of the last kCheck, if it is still complete.
+  std::optional<std::vector<std::string>> unaccepted_urls;
 };
 
 struct OutputResult {
@@ -126,6 +128,8 @@ struct OutputResult {
   Result<input::InputChanges> input_changes = input::InputChanges();
   std::optional<SteadyTime> listing_expiry_time;
   std::optional<storage::FileInfo> permit;
+  // The staged files but the accepted ranges, if they are too many for a cheap listing.
+  std::optional<std::vector<std::string>> unaccepted_urls;
   std::optional<PendingListing> pending_listing;  // If so, input_changes is kUnavailable.
   bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.
 };

@@ -157,7 +157,7 @@ struct FailurePolicy {
   // Planning.
 
   // Planning waits until no worker has joined for `join_interval`, but at most
-  // `max_planning_delay`.
+  // `max_planning_delay`. A burst of joins that precedes the submission needs no such wait.
   Duration join_interval{300};
   Duration max_planning_delay = Seconds(3);
   // With an expected worker count, it waits for them until no new one has joined for this long.

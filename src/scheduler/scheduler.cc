@@ -141,6 +141,8 @@ void Scheduler::handle_session_closed(SessionId session_id) {
   implementation_->dispatcher.handle_session_closed(session_id);
 }
 
+void Scheduler::handle_inspection_start() { implementation_->context.record_inspection(); }
+
 void Scheduler::handle_submission(RequestId request_id, Submission submission) {
   Implementation& self = *implementation_;
   const Result<const proto::JobRecord*> job =

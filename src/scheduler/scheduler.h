@@ -63,6 +63,8 @@ class Scheduler {
   // Any request but `submit` and `dry_run`.
   void handle_request(RequestId request_id, const proto::ClientRequest& request);
   // The client disconnected: drops its batch or wait.
+  // A submission has arrived. handle_submission follows its inspection.
+  void handle_inspection_start();
   void handle_request_abandoned(RequestId request_id);
 
   // All records up to `sequence` are durable.

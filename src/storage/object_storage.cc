@@ -1,8 +1,10 @@
 #include "storage/object_storage.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/fault_injection.h"
+#include "base/parallel.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
@@ -77,13 +79,18 @@ Status ObjectStorage::publish(const PublishRequest& request) {
   }
   const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", request.output_url));
-  for (const auto& [path, content] : request.metadata_files) {
-    RS_RETURN_IF_ERROR(
-        ignore_already_exists(create_if_absent(join_url(request.output_url, path), content)));
-  }
+  RS_RETURN_IF_ERROR(create_metadata_files(request.output_url, request.metadata_files));
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", manifest_url));
   RS_RETURN_IF_ERROR(create_manifest(manifest_url, request));
   return inject_fault("publish.done", request.output_url);
+}
+
+Status ObjectStorage::create_metadata_files(const std::string& output_url,
+                                            std::span<const PublishRequest::MetadataFile> files) {
+  for (const auto& [path, content] : files) {
+    RS_RETURN_IF_ERROR(ignore_already_exists(create_if_absent(join_url(output_url, path), content)));
+  }
+  return {};
 }
 
 Status ObjectStorage::create_manifest(const std::string& url, const PublishRequest& request) {
@@ -97,17 +104,40 @@ Status ObjectStorage::create_manifest(const std::string& url, const PublishReque
 // An object is durable before it is visible.
 Status ObjectStorage::sync_output(const std::string& /*output_url*/) { return {}; }
 
-Status ObjectStorage::delete_staging(const std::string& staging_url,
-                                     const UrlPredicate& is_retained) {
+Status ObjectStorage::start_deletion(const std::string& staging_url) {
   if (!is_staging_url(staging_url)) {
     return make_storage_error(StatusCode::kInvalidArgument, staging_url, "not a staging directory");
   }
-  RS_RETURN_IF_ERROR(inject_fault("cleanup.delete", staging_url));
+  return inject_fault("cleanup.delete", staging_url);
+}
+
+Status ObjectStorage::delete_staging(const std::string& staging_url,
+                                     const UrlPredicate& is_retained) {
+  RS_RETURN_IF_ERROR(start_deletion(staging_url));
   RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_files(staging_url));
   std::vector<std::string> urls;
   for (const FileInfo& file : files) {
     if (!is_retained(file.url)) urls.push_back(file.url);
   }
+  return delete_staged_files(urls);
+}
+
+Status ObjectStorage::delete_known_staging(const std::string& staging_url,
+                                           std::vector<std::string> urls,
+                                           const UrlPredicate& is_retained) {
+  RS_RETURN_IF_ERROR(start_deletion(staging_url));
+  constexpr std::array<std::string_view, 2> kPrefixes = {kManifestMarkerPrefix, "_"};
+  std::array<std::vector<std::string>, kPrefixes.size()> listed_urls;
+  RS_RETURN_IF_ERROR(run_in_parallel(kPrefixes.size(), kPrefixes.size(), [&](size_t index, size_t) {
+    return list_keys({join_url(staging_url, kPrefixes[index])}, [&](FileInfo file) {
+      listed_urls[index].push_back(std::move(file.url));
+      return true;
+    });
+  }));
+  for (auto& listed : listed_urls) std::ranges::move(listed, std::back_inserter(urls));
+  std::ranges::sort(urls);
+  urls.erase(std::unique(urls.begin(), urls.end()), urls.end());
+  std::erase_if(urls, is_retained);
   return delete_staged_files(urls);
 }
 

@@ -7,6 +7,8 @@ namespace rangesort::storage {
 // An empty object in a staging directory, which has no other key before its job's first range.
 // It shows globs and input listings that the output is unfinished. Cleanup deletes it.
 inline constexpr std::string_view kUnfinishedMarkerName = ".unfinished";
+// Starts the name of a marker in a staging directory that stands for an upload of the manifest.
+inline constexpr std::string_view kManifestMarkerPrefix = ".manifest-";
 
 // Publishing for stores without rename: attempts write below OUTPUT/_data/JOB_ID, where the files
 // stay, and the commit is one create_if_absent of the manifest.
@@ -21,6 +23,8 @@ class ObjectStorage : public OutputStorage {
   Status publish(const PublishRequest& request) override;
   Status sync_output(const std::string& output_url) override;
   Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
+  Status delete_known_staging(const std::string& staging_url, std::vector<std::string> urls,
+                              const UrlPredicate& is_retained) override;
 
   // Returns whether the bucket of `url` is known to be a versioned one of MinIO, which lists no key
   // below the name of a deleted object.
@@ -35,6 +39,9 @@ class ObjectStorage : public OutputStorage {
  protected:
   static bool is_staging_url(const std::string& url);
 
+  virtual Status create_metadata_files(const std::string& output_url,
+                                       std::span<const PublishRequest::MetadataFile> files);
+
   // The last step of publish.
   virtual Status create_manifest(const std::string& url, const PublishRequest& request);
 
@@ -42,6 +49,7 @@ class ObjectStorage : public OutputStorage {
   virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;
 
  private:
+  static Status start_deletion(const std::string& staging_url);
   Status check_publishable(const PublishRequest& request);
 };
 

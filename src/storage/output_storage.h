@@ -94,6 +94,13 @@ class OutputStorage : public Storage {
   // marker, so it stays if kUnfinishedMarkerName below it is retained.
   virtual Status delete_staging(const std::string& staging_url,
                                 const UrlPredicate& is_retained) = 0;
+
+  // As delete_staging, but it may consider only `urls` and the files that publish creates.
+  virtual Status delete_known_staging(const std::string& staging_url,
+                                      std::vector<std::string> /*urls*/,
+                                      const UrlPredicate& is_retained) {
+    return delete_staging(staging_url, is_retained);
+  }
 };
 
 // As get_storage.

@@ -31,9 +31,6 @@ constexpr uint64_t kMaxRequestBytes = 64 * kMiB;
 constexpr uint64_t kLargeReadsPerCpu = 2;
 constexpr uint64_t kMinLargeReadBytes = 16 * kMiB;
 
-// Starts the name of a marker in a staging directory that stands for an upload of the manifest.
-constexpr std::string_view kManifestMarkerPrefix = ".manifest-";
-
 std::string get_manifest_url(const std::string& staging_url) {
   return join_url(get_parent_url(get_parent_url(staging_url)), kManifestName);
 }
@@ -304,6 +301,13 @@ Status S3Storage::create_if_absent(const std::string& url, std::string_view cont
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   RS_RETURN_IF_ERROR(create_object(*client_, url, content));
   return inject_fault("create.done", url);
+}
+
+Status S3Storage::create_metadata_files(const std::string& output_url,
+                                        std::span<const PublishRequest::MetadataFile> files) {
+  return run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    return ObjectStorage::create_metadata_files(output_url, files.subspan(index, 1));
+  });
 }
 
 Status S3Storage::create_manifest(const std::string& url, const PublishRequest& request) {

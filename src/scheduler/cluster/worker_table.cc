@@ -3,11 +3,18 @@
 #include <algorithm>
 
 namespace rangesort::scheduler {
+namespace {
+
+// Fewer joins say too little about the time until the next one.
+constexpr size_t kJoinBurstCount = 8;
+
+}  // namespace
 
 WorkerTable::WorkerTable(Context& context)
     : context_(context),
       awaited_ids_(context.get_state().worker_ids().begin(),
                    context.get_state().worker_ids().end()),
+      start_time_(context.get_now()),
       last_join_time_(context.get_now()),
       last_new_worker_time_(context.get_now()),
       await_deadline_(context.get_now() + kPolicy.work_loss_timeout) {
@@ -41,6 +48,14 @@ bool WorkerTable::has_recent_departure(const std::function<bool(const Worker&)>&
     const auto index = indexes_.find(entry.first);
     return index == indexes_.end() || !is_ignored(workers_[index->second]);
   });
+}
+
+// Until join_interval, workers that started before this leader may be between two connections.
+bool WorkerTable::has_join_burst_ended() const {
+  const Instant now = context_.get_now();
+  return recent_join_times_.size() == kJoinBurstCount && now - start_time_ >= kPolicy.join_interval &&
+         now - last_join_time_ >
+             std::max(last_join_time_ - recent_join_times_.front(), kPolicy.tick_interval);
 }
 
 Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& hello) {
@@ -81,6 +96,8 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.was_told_to_exit = false;
   worker.drain_result.reset();
   last_join_time_ = worker.join_time = context_.get_now();
+  recent_join_times_.push_back(last_join_time_);
+  if (recent_join_times_.size() > kJoinBurstCount) recent_join_times_.pop_front();
   sessions_[session_id] = worker.index;
   departure_times_.erase(worker.get_id());
 

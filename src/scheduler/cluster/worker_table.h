@@ -82,6 +82,8 @@ class WorkerTable {
   bool has_unroutable_address(const Worker& worker) const;
 
   Instant get_last_join_time() const { return last_join_time_; }
+  // Whether no worker has joined for as long as the last several joins took together.
+  bool has_join_burst_ended() const;
   Instant get_last_new_worker_time() const { return last_new_worker_time_; }
   // Whether a worker has left within shortage_timeout, and has not returned. Ignores those of this
   // epoch for which `is_ignored` is true.
@@ -137,6 +139,8 @@ class WorkerTable {
   std::map<std::string, Host> hosts_;
   std::set<std::string> awaited_ids_;
   std::map<std::string, Instant> departure_times_;  // By worker id.
+  Instant start_time_;
+  std::deque<Instant> recent_join_times_;
   Instant last_join_time_;
   Instant last_new_worker_time_;
   Instant last_ping_time_;

@@ -40,5 +40,37 @@ TEST(WorkerTableTest, AwaitsWorkersForTheWorkLossTimeoutAndWhileOthersArrive) {
   EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"3"});
 }
 
+TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLastEightJoinsTook) {
+  struct TestCase {
+    std::string_view name;
+    int64_t first_join_ms;
+    int join_count;
+    int64_t join_gap_ms;
+    std::optional<int64_t> expected_end_ms;
+  };
+  const TestCase test_cases[] = {
+      {"too few joins", 1000, 7, 1, std::nullopt},
+      {"fast joins", 1000, 8, 1, 1058},
+      {"slow joins", 1000, 11, 20, 1341},
+      {"new leader", 10, 8, 1, 300},
+  };
+  for (const TestCase& test_case : test_cases) {
+    Context context({}, {}, 0);
+    WorkerTable workers(context);
+    for (int index = 0; index < test_case.join_count; ++index) {
+      context.set_time(test_case.first_join_ms + index * test_case.join_gap_ms);
+      proto::Hello hello;
+      hello.set_worker_id(std::to_string(index));
+      workers.connect_worker(index + 1, hello);
+    }
+    std::optional<int64_t> end_ms;
+    for (int64_t time_ms = convert_to_unix_ms(context.get_now()); !end_ms && time_ms < 2000; ++time_ms) {
+      context.set_time(time_ms);
+      if (workers.has_join_burst_ended()) end_ms = time_ms;
+    }
+    EXPECT_EQ(end_ms, test_case.expected_end_ms) << test_case.name;
+  }
+}
+
 }  // namespace
 }  // namespace rangesort::scheduler

@@ -205,6 +205,7 @@ void OutputCommit::advance_verification() {
     return tasks.assign_tasks();
   }
   verification_.reset();
+  may_gain_files_ = job_.cluster.has_reduce_attempts(job_.job.job_id());
   state_ = State::kChecking;
 }
 
@@ -226,6 +227,9 @@ void OutputCommit::handle_reduce_failure() {
 
 bool OutputCommit::handle_result(const OutputResult& result) {
   if (result.manifest == OutputResult::Manifest::kPublished && result.status.ok()) {
+    if (state_ == State::kPublishing && unaccepted_urls_ && !may_gain_files_) {
+      job_.context.set_unaccepted_urls(job_.job.job_id(), *std::move(unaccepted_urls_));
+    }
     state_ = State::kPublished;
     published_job_ = result.published_job;
   } else if (result.manifest == OutputResult::Manifest::kForeign) {
@@ -279,6 +283,7 @@ void OutputCommit::handle_check(const OutputResult& check) {
   }
   listing_expiry_time_ = check.listing_expiry_time;
   permit_ = check.permit;
+  unaccepted_urls_ = check.unaccepted_urls;
   check_time_ = job_.context.get_now();
   comparison_.emplace(job_, check.input_changes.value_or(input::InputChanges()).modified_files);
   state_ = State::kComparing;
