@@ -62,6 +62,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [read-cache-probes](read-cache-probes.md): why the mean scratch read looked small, and ranges of one batch.
 - [holder-count](holder-count.md): fewer holders at 1,000 workers. Its timeouts are **replaced** by failure-policy.
 - [cluster-data-path](cluster-data-path.md): task and request sizes on VMs.
+- [coordinator-waits](coordinator-waits.md): the coordinator's bytes and listings while all workers are idle.
+- [ten-times-the-cluster](ten-times-the-cluster.md): a job's width, and the scheduler's longest events.
 - [idle-time](idle-time.md): where the main job waits on VMs, and dividing the last ranges among hosts.
 - [rebalancing](rebalancing.md): balanced ranges from any sample. Its counting from blocks is **replaced** by rebalancing-at-scale.
 - [rebalancing-at-scale](rebalancing-at-scale.md): counting from sparse key indexes.

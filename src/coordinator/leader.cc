@@ -335,23 +335,23 @@ void Leader::apply_effect(scheduler::RaiseEpoch& effect) {
 }
 
 void Leader::apply_effect(scheduler::OutputOperation& effect) {
-  run_in_background(
-      [operation = std::make_shared<const scheduler::OutputOperation>(std::move(effect)),
-       index = ++observation_count_, epoch_id = epoch_id_,
-       &threads = services_.threads]() -> Continuation {
-        return [result = run_output_operation(operation, epoch_id, threads), index,
-                job_id = operation->job.job_id(),
-                is_listing = operation->kind == scheduler::OutputOperation::Kind::kListInput,
-                output_url = operation->job.request().output_url()](Leader& leader) mutable {
-          if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
-            // A publication may be as recent as its result.
-            leader.try_record_observation(output_url, ++leader.observation_count_);
-          } else if (is_listing) {
-            leader.try_record_observation(output_url, index);
-          }
-          leader.scheduler_.handle_output_result(job_id, std::move(result));
-        };
-      });
+  run_in_background([operation = std::make_shared<scheduler::OutputOperation>(std::move(effect)),
+                     index = ++observation_count_, epoch_id = epoch_id_,
+                     &threads = services_.threads]() -> Continuation {
+    add_mapped_digests(*operation);
+    return [result = run_output_operation(operation, epoch_id, threads), index,
+            job_id = operation->job.job_id(),
+            is_listing = operation->kind == scheduler::OutputOperation::Kind::kListInput,
+            output_url = operation->job.request().output_url()](Leader& leader) mutable {
+      if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
+        // A publication may be as recent as its result.
+        leader.try_record_observation(output_url, ++leader.observation_count_);
+      } else if (is_listing) {
+        leader.try_record_observation(output_url, index);
+      }
+      leader.scheduler_.handle_output_result(job_id, std::move(result));
+    };
+  });
 }
 
 void Leader::apply_effect(scheduler::WriteLogLine& effect) {

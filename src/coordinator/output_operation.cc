@@ -22,6 +22,7 @@
 #include "output/manifest.h"
 #include "output/publication.h"
 #include "output/source_column.h"
+#include "partition/mapped_input.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
@@ -436,8 +437,7 @@ OutputResult clean_up_job(storage::OutputStorage& storage,
   if (operation.aborts_transaction) status.Update(abort_transaction(job));
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return {.status = manifest.status()};
-  OutputResult result =
-      delete_unlisted_files(storage, operation, *manifest);
+  OutputResult result = delete_unlisted_files(storage, operation, *manifest);
   result.status.Update(status);
   for (const std::string& url : proto::list_run_directory_urls(job)) {
     result.status.Update(storage::delete_run_directory(url));
@@ -481,6 +481,16 @@ OutputResult apply_operation(storage::OutputStorage& storage,
 }
 
 }  // namespace
+
+void add_mapped_digests(scheduler::OutputOperation& operation) {
+  if (!std::exchange(operation.lacks_digests, false)) return;
+  proto::JobRecord& job = operation.job;
+  proto::InputPacker packer;
+  partition::visit_mapped_files(
+      job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });
+  proto::set_input_set(job, std::move(packer).finish_set());
+  if (job.record_counts().rejected_count() == 0) job.clear_mapped_splits();
+}
 
 OutputResult execute_output_operation(storage::OutputStorage& storage,
                                       const scheduler::OutputOperation& operation,

@@ -11,6 +11,9 @@
 
 namespace rangesort::coordinator {
 
+// Clears OutputOperation::lacks_digests. A million files take a second, so no event loop calls it.
+void add_mapped_digests(scheduler::OutputOperation& operation);
+
 // Blocks on storage. Safe at any time, even in a fenced coordinator. A kCheck lists the input on
 // one of `threads`, which may outlast this call.
 scheduler::OutputResult run_output_operation(

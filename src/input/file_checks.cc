@@ -188,7 +188,8 @@ void check_description_files(const proto::JobRequest& request, InputSelection& s
   }
 }
 
-void check_files(const proto::JobRequest& request, const proto::JobRecord& job, InputSelection& selection) {
+void check_files(const proto::JobRequest& request, const proto::JobRecord& job,
+                 InputSelection& selection) {
   const RecordFormat format{request.record_size(), request.input_options().record_terminator()};
   check_distinct_files(selection.files, selection.refusals);
   check_names(request, selection);

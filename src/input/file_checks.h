@@ -12,6 +12,7 @@ void check_description_files(const proto::JobRequest& request, InputSelection& s
 // Checks the name and the size of every file, and the start of a few. Maps check all content.
 // Adds to the refusals and the bad files. For --prepare, skips unfinished uploads. `job` is as in
 // ListingContext.
-void check_files(const proto::JobRequest& request, const proto::JobRecord& job, InputSelection& selection);
+void check_files(const proto::JobRequest& request, const proto::JobRecord& job,
+                 InputSelection& selection);
 
 }  // namespace rangesort::input

@@ -230,7 +230,8 @@ void add_superseded_files(const proto::JobRecord& job, const InputSelection& sel
   }
 }
 
-Result<InputListing> check_selection(const proto::JobRequest& request, const proto::JobRecord& job, InputSelection selection) {
+Result<InputListing> check_selection(const proto::JobRequest& request, const proto::JobRecord& job,
+                                     InputSelection selection) {
   InputListing listing{.notices = std::move(selection.notices),
                        .provenance = std::move(selection.provenance),
                        .sorted_urls = std::move(selection.sorted_urls),

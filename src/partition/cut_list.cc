@@ -48,7 +48,8 @@ bool CutDecoder::read_cuts(uint64_t max_count, std::vector<sort::Cut>& cuts) {
     if (shared_size > key_.size() || suffix_size > max_key_size - shared_size) return false;
     key_.resize(shared_size + suffix_size);
     if (!input.ReadRaw(key_.data() + shared_size, static_cast<int>(suffix_size)) ||
-        (is_within_key && (!input.ReadVarint32(&cut.run_id) || !input.ReadVarint64(&cut.ordinal)))) {
+        (is_within_key &&
+         (!input.ReadVarint32(&cut.run_id) || !input.ReadVarint64(&cut.ordinal)))) {
       return false;
     }
     if (key_size_ != sort::kVariableKeySize) key_.resize(key_size_, '\0');

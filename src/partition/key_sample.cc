@@ -185,8 +185,9 @@ void KeySample::append_split_extents(uint32_t split_index, Extents& extents) con
       if (std::exchange(previous_source, &source) != &source || !is_compressed) {
         proto::Extent& extent = *extents.Add();
         *extent.mutable_file() = source.file();
-        extent.set_offset_bytes(source.offset_bytes() +
-                                (is_seekable(source.file()) ? (position - *(next_start - 1)) * record_size : 0));
+        extent.set_offset_bytes(
+            source.offset_bytes() +
+            (is_seekable(source.file()) ? (position - *(next_start - 1)) * record_size : 0));
       }
       proto::Extent& extent = *extents.rbegin();
       extent.set_size_bytes(extent.size_bytes() + count * record_size);

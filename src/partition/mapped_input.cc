@@ -81,8 +81,7 @@ void visit_mapped_files(const proto::JobRecord& job,
     const auto result = job.mapped_splits().find(split.id());
     is_complete = (is_complete || split.offset_bytes() == 0) && result != job.mapped_splits().end();
     if (is_complete && compares_versions) {
-      is_complete = result->second.version_hash() ==
-                    compute_version_hash(split, get_split_extents(inputs, split));
+      is_complete = result->second.version_hash() == summarize_split(inputs, split).version_hash;
     }
     if (!is_complete) continue;
     const proto::MappedSplit unpacked = proto::unpack_contents(result->second);

@@ -51,6 +51,9 @@ constexpr uint32_t kMinSlotCount = 4;
 // and one for every this many threads. Each sorts 0.5 GB/s, as much as several hard disks write.
 // Projections: journal/projection.md.
 constexpr uint32_t kMaxThreadsPerSlot = 4;
+// The requests that a worker's reducers can keep waiting, with the open-file limit of the systemd
+// units. Each needs one at every holder, or it misses their sweeps and the runs are read again.
+constexpr uint64_t kMaxWaitingRequestCount = 6000;
 
 // Workers may join after the plan, so a job has this many maps and ranges whatever the cluster's
 // size, as long as each is large enough to amortize its requests.
@@ -149,8 +152,9 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
                              const proto::JobRequest& request, uint64_t input_bytes) {
   // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
-  const bool has_spare_workers =
-      2 * std::ranges::count(workers, true, &WorkerCapacity::takes_maps) <= std::ssize(workers);
+  const uint64_t holder_count = std::ranges::count(workers, true, &WorkerCapacity::takes_maps);
+  const bool has_spare_workers = 2 * holder_count <= workers.size();
+  const uint64_t max_reducer_count = kMaxWaitingRequestCount / std::max<uint64_t>(holder_count, 1);
   const uint64_t chunk_count =
       std::min(kPreferredChunkCount, kPreferredChunksPerWorker * workers.size());
   const uint64_t preferred_slot_bytes = std::min(input_bytes / chunk_count + 1, kMaxSegmentBytes);
@@ -158,7 +162,7 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
     const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
     const auto count = static_cast<uint32_t>(std::min<uint64_t>(
         layout.slot_count,
-        std::max<uint64_t>({layout.arena_bytes / preferred_slot_bytes,
+        std::max<uint64_t>({std::min(layout.arena_bytes / preferred_slot_bytes, max_reducer_count),
                             worker.thread_count / kMaxThreadsPerSlot, kMinSlotCount})));
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
@@ -416,10 +420,7 @@ uint64_t estimate_run_count(const proto::JobRecord& job, const std::vector<proto
   const proto::PinnedInputs inputs(job);
   uint64_t run_count = 0;
   for (const proto::Split& split : splits) {
-    uint64_t size_bytes = 0;
-    for (const proto::Extent& extent : get_split_extents(inputs, split)) {
-      size_bytes += estimate_extent_bytes(extent);
-    }
+    const uint64_t size_bytes = summarize_split(inputs, split).size_bytes;
     run_count += divide_rounding_up(static_cast<uint64_t>(std::ceil(input_fraction * size_bytes)),
                                     split.run_record_count() * job.request().record_size());
   }

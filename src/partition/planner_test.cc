@@ -107,6 +107,17 @@ TEST(PlannerTest, DefaultRangesOfLargeRecordsAreSubjectToTheBalanceLimit) {
   EXPECT_GE(plan.range_count(), 16);
 }
 
+TEST(PlannerTest, ManyHoldersGiveFewerSlots) {
+  constexpr partition::WorkerCapacity kWorker = {24 * kGiB, 16};
+  const uint64_t arena_bytes = compute_memory_layout(kWorker.memory_bytes, 16).arena_bytes;
+  for (const auto& [worker_count, expected_slot_count] :
+       {std::pair<size_t, uint64_t>(250, 11), {1000, 6}}) {
+    const proto::Plan plan =
+        create_plan(make_job({400'000'000'000}), make_layout(), {worker_count, kWorker});
+    EXPECT_EQ(arena_bytes / (plan.slot_bytes() + plan.output_buffer_bytes()), expected_slot_count);
+  }
+}
+
 TEST(PlannerTest, LeavesOutAMuchSmallerWorker) {
   const proto::Plan plan = create_plan(make_job({10'000'000}), make_layout(),
                                        {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}});

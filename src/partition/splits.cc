@@ -18,6 +18,31 @@ constexpr uint32_t kMaxFilesPerSplit = 512;
 // It also keeps several copies of their URLs there.
 constexpr uint64_t kMaxUrlBytesPerSplit = 256 * kKiB;
 
+// Calls `visit` with the index of each file that has an extent, that file, and the extent's size.
+void visit_extents(const proto::PinnedInputs& inputs, const proto::Split& split,
+                   const auto& visit) {
+  for (uint32_t index = split.first_file_index();
+       index < split.first_file_index() + split.file_count(); ++index) {
+    const proto::InputFile& file = inputs.get_file(index);
+    if (estimate_file_bytes(file) == 0) continue;
+    visit(index, file,
+          split.size_bytes() > 0 || proto::is_compressed(file)
+              ? split.size_bytes()
+              : file.size_bytes() - split.offset_bytes());
+  }
+}
+
+uint64_t estimate_part_bytes(const proto::InputFile& file, uint64_t offset_bytes,
+                             uint64_t size_bytes) {
+  return size_bytes > 0 ? size_bytes : std::max(file.size_bytes(), offset_bytes + 1) - offset_bytes;
+}
+
+void add_file_version(const proto::InputFile& file, uint64_t offset_bytes, IdentityHash& hash) {
+  hash.add_bytes(file.version()).add_values({proto::get_stored_bytes(file)});
+  if (offset_bytes > 0) return;  // The map of a file's start confirms its hashes.
+  for (const std::string& expected : file.expected_hashes()) hash.add_bytes(expected);
+}
+
 class SplitPlanner {
  public:
   SplitPlanner(const proto::JobRecord& job, const SplitSizes& sizes)
@@ -130,35 +155,40 @@ uint64_t estimate_file_bytes(const proto::InputFile& file) {
 Extents get_split_extents(const proto::PinnedInputs& inputs, const proto::Split& split,
                           std::vector<uint32_t>* file_indexes) {
   Extents extents;
-  for (uint32_t index = split.first_file_index();
-       index < split.first_file_index() + split.file_count(); ++index) {
-    const proto::InputFile& file = inputs.get_file(index);
-    if (estimate_file_bytes(file) == 0) continue;
-    proto::Extent& extent = *extents.Add();
-    *extent.mutable_file() = file;
-    extent.mutable_file()->clear_digest();
-    extent.set_offset_bytes(split.offset_bytes());
-    extent.set_size_bytes(split.size_bytes() > 0 || proto::is_compressed(file)
-                              ? split.size_bytes()
-                              : file.size_bytes() - split.offset_bytes());
-    if (file_indexes != nullptr) file_indexes->push_back(index);
-  }
+  visit_extents(inputs, split,
+                [&](uint32_t index, const proto::InputFile& file, uint64_t size_bytes) {
+                  proto::Extent& extent = *extents.Add();
+                  *extent.mutable_file() = file;
+                  extent.mutable_file()->clear_digest();
+                  extent.set_offset_bytes(split.offset_bytes());
+                  extent.set_size_bytes(size_bytes);
+                  if (file_indexes != nullptr) file_indexes->push_back(index);
+                });
   return extents;
 }
 
 uint64_t estimate_extent_bytes(const proto::Extent& extent) {
-  if (extent.size_bytes() > 0) return extent.size_bytes();
-  return std::max(extent.file().size_bytes(), extent.offset_bytes() + 1) - extent.offset_bytes();
+  return estimate_part_bytes(extent.file(), extent.offset_bytes(), extent.size_bytes());
 }
 
 uint64_t compute_version_hash(const proto::Split& split, const Extents& extents) {
   IdentityHash hash(split.id());
   for (const proto::Extent& extent : extents) {
-    hash.add_bytes(extent.file().version()).add_values({proto::get_stored_bytes(extent.file())});
-    if (extent.offset_bytes() > 0) continue;  // The map of a file's start confirms its hashes.
-    for (const std::string& expected : extent.file().expected_hashes()) hash.add_bytes(expected);
+    add_file_version(extent.file(), extent.offset_bytes(), hash);
   }
   return hash.add_values({split.reread_count()}).get_hash();
+}
+
+SplitSummary summarize_split(const proto::PinnedInputs& inputs, const proto::Split& split) {
+  SplitSummary summary;
+  IdentityHash hash(split.id());
+  visit_extents(inputs, split, [&](uint32_t, const proto::InputFile& file, uint64_t size_bytes) {
+    add_file_version(file, split.offset_bytes(), hash);
+    summary.size_bytes += estimate_part_bytes(file, split.offset_bytes(), size_bytes);
+    summary.has_compressed_file |= proto::is_compressed(file);
+  });
+  summary.version_hash = hash.add_values({split.reread_count()}).get_hash();
+  return summary;
 }
 
 uint64_t sum_unplanned_bytes(const proto::JobRecord& job) {

@@ -30,6 +30,15 @@ uint64_t estimate_extent_bytes(const proto::Extent& extent);
 // Returns MapTask.version_hash.
 uint64_t compute_version_hash(const proto::Split& split, const Extents& extents);
 
+struct SplitSummary {
+  uint64_t version_hash = 0;
+  uint64_t size_bytes = 0;  // The sum of estimate_extent_bytes.
+  bool has_compressed_file = false;
+};
+
+// Describes the result of get_split_extents in a third of its time.
+SplitSummary summarize_split(const proto::PinnedInputs& inputs, const proto::Split& split);
+
 struct SplitSizes {
   uint64_t target_bytes;
   // The largest runs. Decompression leaves less memory for those of compressed files.

@@ -85,7 +85,8 @@ class TlsMessageConnection final : public MessageConnection {
   Mutex send_mutex_;    // Held for a whole frame.
   Mutex stream_mutex_;  // Never held while waiting.
   std::unique_ptr<net::Stream> stream_ ABSL_GUARDED_BY(stream_mutex_);
-  FrameReader reader_ ABSL_GUARDED_BY(stream_mutex_){kMaxFramePayloadBytes, /*accepts_compression=*/true};
+  FrameReader reader_ ABSL_GUARDED_BY(stream_mutex_){kMaxFramePayloadBytes,
+                                                     /*accepts_compression=*/true};
   Status final_error_ ABSL_GUARDED_BY(stream_mutex_);
 };
 

@@ -46,8 +46,8 @@ class MessageServerTest : public testing::Test {
       proto::JobEvent message;
       EXPECT_TRUE(message.ParseFromString(payload));
       const Frame frame = make_frame(message);
-      server_->send_frame(session_id,
-                          message.message().starts_with("compress") ? compress_frame(frame) : frame);
+      server_->send_frame(
+          session_id, message.message().starts_with("compress") ? compress_frame(frame) : frame);
       if (message.message() == "close") server_->close_session(session_id);
     };
     callbacks.on_close = [this](SessionId session_id, const Status& reason) {
@@ -125,7 +125,8 @@ TEST_F(MessageServerTest, SendsRepeatedAndAlternatingFrames) {
   const auto connection = connect();
   expect_echo(*connection, "open");
   const std::array texts = {std::string(100'000, 'a'), std::string(100'000, 'b')};
-  const std::array frames = {make_frame(make_message(texts[0])), make_frame(make_message(texts[1]))};
+  const std::array frames = {make_frame(make_message(texts[0])),
+                             make_frame(make_message(texts[1]))};
   for (const size_t index : {0, 0, 0, 1, 1, 0, 1}) {
     server_->send_frame(1, frames.at(index));
     proto::JobEvent reply;
@@ -190,7 +191,8 @@ TEST_F(MessageServerTest, ClosesSessionThatDoesNotRead) {
   const auto connection = connect();
   expect_echo(*connection, "hello");
   const proto::JobEvent message = make_message(std::string(1 << 20, 'x'));
-  const std::array frames = {make_frame(message), make_frame(message)};  // A repetition would shrink.
+  const std::array frames = {make_frame(message),
+                             make_frame(message)};  // A repetition would shrink.
   for (int count = 0; count < 400; ++count) server_->send_frame(1, frames.at(count % 2));
   EXPECT_EQ(wait_for_close(1).code(), StatusCode::kResourceExhausted);
   expect_echo(*connect(), "hello");

@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
-#include "partition/mapped_input.h"
 #include "proto/persistent_state.h"
-#include "proto/pinned_inputs.h"
 
 namespace rangesort::scheduler {
 namespace {
 
 // Every snapshot of the log repeats the events of all retained jobs.
 constexpr int kMaxEventsPerJob = 2000;
+// A pass over this many files and splits takes about 0.1 s. See journal/ten-times-the-cluster.md.
+constexpr uint32_t kMinLongStepItemCount = 100'000;
 constexpr std::string_view kEventsOmittedType = "events_omitted";
 
 std::string format_log_line(const proto::JobRecord& job, std::string_view type,
@@ -49,6 +49,12 @@ void Context::set_time(int64_t now_ms) {
     state.start_time += gap;
     if (state.first_error_time) *state.first_error_time += gap;
     if (state.first_listing_error_time) *state.first_listing_error_time += gap;
+  }
+}
+
+void Context::record_long_step(const proto::JobRecord& job) {
+  if (job.packed_inputs().file_count() + job.splits_size() >= kMinLongStepItemCount) {
+    deferred_tick_count_ = 2;
   }
 }
 
@@ -162,7 +168,6 @@ std::optional<OutputResult> Context::poll_output_operation(
   if (needs_whole_job) {
     operation.job = job;
     operation.job.clear_run_objects();
-    if (job.record_counts().rejected_count() == 0) operation.job.clear_mapped_splits();
   } else {
     operation.job.set_job_id(job.job_id());
     operation.job.set_state(job.state());
@@ -198,17 +203,14 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
+    *operation.job.mutable_splits() = job.splits();
+    *operation.job.mutable_mapped_splits() = job.mapped_splits();
     *operation.job.mutable_provenance()->mutable_inherited_sources() =
         job.provenance().inherited_sources();
   }
-  const bool needs_digests = needs_whole_job || kind == OutputOperation::Kind::kListInput;
   // A job that was migrated in its commit has no splits, and its digests in its list of files.
-  if (needs_digests && job.has_plan()) {
-    proto::InputPacker packer;
-    partition::visit_mapped_files(
-        job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });
-    proto::set_input_set(operation.job, std::move(packer).finish_set());
-  }
+  operation.lacks_digests =
+      (needs_whole_job || kind == OutputOperation::Kind::kListInput) && job.has_plan();
   add_effect(std::move(operation));
   return std::nullopt;
 }

@@ -83,6 +83,12 @@ class Context {
   // Whether the job's kListInput has been in flight for kPolicy.storage_outage_timeout.
   bool has_overdue_listing(const std::string& job_id) const;
 
+  // Call after a pass over all files or splits of `job`. If they are many, no job advances for two
+  // ticks, so that messages and clients wait for one such pass and not for several.
+  void record_long_step(const proto::JobRecord& job);
+  bool is_deferring_steps() const { return deferred_tick_count_ > 0; }
+  void handle_tick() { deferred_tick_count_ -= is_deferring_steps() ? 1 : 0; }
+
   // Whether a client has submitted or awaited a job in this epoch.
   bool has_client() const { return has_client_; }
   void record_client() { has_client_ = true; }
@@ -128,6 +134,7 @@ class Context {
   std::map<std::string, std::vector<std::string>> unaccepted_urls_;  // Likewise.
   Status log_error_;
   bool has_client_ = false;
+  int deferred_tick_count_ = 0;
 };
 
 }  // namespace rangesort::scheduler

@@ -285,6 +285,8 @@ void Dispatcher::check_session(Worker& worker) {
 }
 
 void Dispatcher::handle_tick() {
+  context_.handle_tick();
+  cluster_.attempts.clear_released_workers();
   const Instant now = context_.get_now();
   const Duration tick_gap = now - std::exchange(last_tick_time_, now);
   if (tick_gap > kPolicy.long_tick_gap) reconnections_end_time_ = now + kPolicy.max_tick_gap;

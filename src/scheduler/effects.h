@@ -88,12 +88,13 @@ struct OutputOperation {
                // transaction.
   };
   Kind kind;
-  // kClaim, kCheck and kPublish get all but mapped_splits. The others get job_id, state, phase,
+  // kClaim, kCheck and kPublish get all of it. The others get job_id, state, phase,
   // request, staging_url, commit_decided, publication_index, retains_metadata and
   // committed_url_hashes; kPrepare, after a decision, also accepted_files; kListInput also
-  // packed_inputs and provenance.inherited_sources. packed_inputs has the digests of the mapped
-  // files.
+  // packed_inputs, splits, mapped_splits and provenance.inherited_sources.
   proto::JobRecord job;
+  // The host must first move the digests of the mapped files from mapped_splits to packed_inputs.
+  bool lacks_digests = false;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
   std::optional<storage::FileInfo> permit;        // Likewise.
   std::optional<PendingListing> pending_listing;  // For kCheck: that of its previous attempt.

@@ -148,6 +148,7 @@ void Scheduler::handle_submission(RequestId request_id, Submission submission) {
   const Result<const proto::JobRecord*> job =
       JobAdmission(self.context, self.registry, self.dispatcher).admit_submission(submission);
   if (!job.ok()) return self.context.send_error(request_id, job.status());
+  self.context.record_long_step(**job);
   self.dispatcher.apply_priorities();
   self.context.record_client();
   SendReply effect{request_id};

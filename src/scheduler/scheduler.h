@@ -58,13 +58,13 @@ class Scheduler {
   void handle_worker_message(SessionId session_id, const proto::WorkerMessage& message);
   void handle_session_closed(SessionId session_id);
 
+  // A submission has arrived. handle_submission follows its inspection.
+  void handle_inspection_start();
   // Each request gets one SendReply, once all that the reply states is durable.
   void handle_submission(RequestId request_id, Submission submission);
   // Any request but `submit` and `dry_run`.
   void handle_request(RequestId request_id, const proto::ClientRequest& request);
   // The client disconnected: drops its batch or wait.
-  // A submission has arrived. handle_submission follows its inspection.
-  void handle_inspection_start();
   void handle_request_abandoned(RequestId request_id);
 
   // All records up to `sequence` are durable.

@@ -88,7 +88,8 @@ Status ObjectStorage::publish(const PublishRequest& request) {
 Status ObjectStorage::create_metadata_files(const std::string& output_url,
                                             std::span<const PublishRequest::MetadataFile> files) {
   for (const auto& [path, content] : files) {
-    RS_RETURN_IF_ERROR(ignore_already_exists(create_if_absent(join_url(output_url, path), content)));
+    RS_RETURN_IF_ERROR(
+        ignore_already_exists(create_if_absent(join_url(output_url, path), content)));
   }
   return {};
 }

@@ -93,6 +93,7 @@ std::optional<Attempt> AttemptTable::remove_attempt(const Worker& worker,
   if (entry == attempts_.end() || entry->second.worker_index != worker.index) return std::nullopt;
   remove_from_group(entry->second);
   std::erase(attempts_by_worker_[worker.index], &entry->second);
+  released_workers_.push_back(worker.index);
   return std::move(attempts_.extract(entry).mapped());
 }
 

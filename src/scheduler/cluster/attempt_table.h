@@ -70,6 +70,14 @@ class AttemptTable {
   // Likewise, within `timeout` if that is longer.
   bool is_hung_for(const Attempt& attempt, Duration timeout) const;
 
+  // Returns the worker of each attempt that was removed since the last clear_released_workers.
+  const std::vector<WorkerIndex>& get_released_workers() const { return released_workers_; }
+  uint64_t get_clear_count() const { return clear_count_; }
+  void clear_released_workers() {
+    released_workers_.clear();
+    ++clear_count_;
+  }
+
   std::string create_attempt_id();
   // Sends `task`. Requires: it has an id from create_attempt_id.
   Attempt& start_attempt(GroupId group_id, const Worker& worker, proto::Task task);
@@ -93,6 +101,8 @@ class AttemptTable {
   std::map<std::string, Attempt> attempts_;
   std::vector<AttemptList> attempts_by_worker_;
   std::map<GroupId, Group> groups_;
+  std::vector<WorkerIndex> released_workers_;
+  uint64_t clear_count_ = 0;
   uint64_t attempt_count_ = 0;
   GroupId last_group_id_ = 0;
 };

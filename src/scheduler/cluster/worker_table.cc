@@ -6,7 +6,7 @@ namespace rangesort::scheduler {
 namespace {
 
 // Fewer joins say too little about the time until the next one.
-constexpr size_t kJoinBurstCount = 8;
+constexpr size_t kJoinBurstCount = 16;
 
 }  // namespace
 
@@ -53,7 +53,8 @@ bool WorkerTable::has_recent_departure(const std::function<bool(const Worker&)>&
 // Until join_interval, workers that started before this leader may be between two connections.
 bool WorkerTable::has_join_burst_ended() const {
   const Instant now = context_.get_now();
-  return recent_join_times_.size() == kJoinBurstCount && now - start_time_ >= kPolicy.join_interval &&
+  return recent_join_times_.size() == kJoinBurstCount &&
+         now - start_time_ >= kPolicy.join_interval &&
          now - last_join_time_ >
              std::max(last_join_time_ - recent_join_times_.front(), kPolicy.tick_interval);
 }

@@ -40,7 +40,7 @@ TEST(WorkerTableTest, AwaitsWorkersForTheWorkLossTimeoutAndWhileOthersArrive) {
   EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"3"});
 }
 
-TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLastEightJoinsTook) {
+TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLast16JoinsTook) {
   struct TestCase {
     std::string_view name;
     int64_t first_join_ms;
@@ -49,10 +49,10 @@ TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLastEightJoinsTook) {
     std::optional<int64_t> expected_end_ms;
   };
   const TestCase test_cases[] = {
-      {"too few joins", 1000, 7, 1, std::nullopt},
-      {"fast joins", 1000, 8, 1, 1058},
-      {"slow joins", 1000, 11, 20, 1341},
-      {"new leader", 10, 8, 1, 300},
+      {"too few joins", 1000, 15, 1, std::nullopt},
+      {"fast joins", 1000, 16, 1, 1066},
+      {"slow joins", 1000, 21, 10, 1351},
+      {"new leader", 10, 16, 1, 300},
   };
   for (const TestCase& test_case : test_cases) {
     Context context({}, {}, 0);
@@ -64,7 +64,8 @@ TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLastEightJoinsTook) {
       workers.connect_worker(index + 1, hello);
     }
     std::optional<int64_t> end_ms;
-    for (int64_t time_ms = convert_to_unix_ms(context.get_now()); !end_ms && time_ms < 2000; ++time_ms) {
+    for (int64_t time_ms = convert_to_unix_ms(context.get_now()); !end_ms && time_ms < 2000;
+         ++time_ms) {
       context.set_time(time_ms);
       if (workers.has_join_burst_ended()) end_ms = time_ms;
     }

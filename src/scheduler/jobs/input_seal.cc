@@ -120,6 +120,7 @@ void InputSeal::advance() {
   std::optional<OutputResult> result =
       job_.context.poll_output_operation(job_.job, OutputOperation::Kind::kListInput);
   if (!result) return;
+  job_.context.record_long_step(job_.job);
   // Only a later listing can explain a later failure, or find the duplicates of later content.
   if (std::exchange(listed_map_state_, std::nullopt) != get_map_state()) return advance();
   if (result->status.ok()) return handle_listing(*std::move(result));

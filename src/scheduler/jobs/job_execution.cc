@@ -44,6 +44,7 @@ JobExecution::InheritedMaps JobExecution::take_maps() {
 }
 
 void JobExecution::advance_stages() {
+  if (job_.context.is_deferring_steps()) return;
   if (!is_interrupted()) advance_mapping();
   planning_.replan_after_scratch_error();
   if (is_interrupted()) return;
@@ -70,9 +71,15 @@ void JobExecution::advance_mapping() {
   if (job.phase() == proto::PLAN) {
     planning_.advance();
     plan_sequence_ = job_.context.get_last_sequence();
+    if (job.phase() != proto::PLAN) job_.context.record_long_step(job);
+    if (job_.context.is_deferring_steps()) return;
   }
   if (job.phase() == proto::PLAN || !job.has_plan()) return;
-  if (job.phase() == proto::SAMPLE && !sampling_) sampling_.emplace(job_);
+  if (job.phase() == proto::SAMPLE && !sampling_) {
+    sampling_.emplace(job_);
+    job_.context.record_long_step(job);
+    if (job_.context.is_deferring_steps()) return sampling_->advance();
+  }
   // A successor without the plan could not use the runs. The wait also lets the deletions of the
   // previous execution precede the inventories.
   if (!maps_ && job_.context.is_durable(plan_sequence_)) {
@@ -116,9 +123,13 @@ void JobExecution::advance_sealing() {
   // After a failed read, the listing may show a renamed or deleted file, which no retry can read.
   if (!has_read_twice && !second_read_->has_failure() && maps_->get_input_failures().empty())
     return;
-  if (!seal_) seal_.emplace(job_, *maps_);
+  if (!seal_) {
+    seal_.emplace(job_, *maps_);
+    job_.context.record_long_step(job);
+    if (job_.context.is_deferring_steps()) return;
+  }
   seal_->advance();
-  if (!has_read_twice) return;
+  if (!has_read_twice || job_.context.is_deferring_steps()) return;
   if (is_interrupted() || job.request().prepare() || !maps_->get_input_failures().empty()) return;
   if (changed_file_indexes_ && !changed_file_indexes_->empty()) {
     // The listing comes first, because it explains a file that has vanished or has a new version.

@@ -86,11 +86,11 @@ class OutputCommit {
   uint32_t missed_staging_count_ = 0;
   std::optional<RangeVerification> verification_;
   std::optional<VersionComparison> comparison_;
-  std::optional<SteadyTime> listing_expiry_time_;  // Of the last check.
-  std::optional<storage::FileInfo> permit_;        // Of the last check.
+  std::optional<SteadyTime> listing_expiry_time_;            // Of the last check.
+  std::optional<storage::FileInfo> permit_;                  // Of the last check.
   std::optional<std::vector<std::string>> unaccepted_urls_;  // Likewise.
   bool may_gain_files_ = false;  // A reduce was still running when the checks began.
-  std::map<uint32_t, size_t> revocation_counts_;   // By range.
+  std::map<uint32_t, size_t> revocation_counts_;  // By range.
 };
 
 }  // namespace rangesort::scheduler

@@ -106,7 +106,8 @@ bool PlanStage::is_awaiting_workers() {
            now - workers.get_last_new_worker_time() < kPolicy.expected_worker_timeout;
   }
   const bool has_started_before_job =
-      workers.get_last_join_time() < job_.context.get_inspection_time() && workers.has_join_burst_ended();
+      workers.get_last_join_time() < job_.context.get_inspection_time() &&
+      workers.has_join_burst_ended();
   return workers.is_awaiting_workers() ||
          (now - workers.get_last_join_time() < kPolicy.join_interval && !has_started_before_job &&
           now - *first_worker_time_ < kPolicy.max_planning_delay);

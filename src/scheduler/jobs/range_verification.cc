@@ -59,7 +59,9 @@ void RangeVerification::read_early(std::vector<bool> has_reduce_by_host) {
   for (const auto& [index, attempts] : tasks_.get_running_attempts()) {
     for (const Attempt* attempt : attempts) mark_host_busy(*attempt);
   }
-  if (early_indexes_.size() < job_.job.accepted_files().size()) {
+  // A large job does not visit all its files for each new one.
+  const size_t accepted_count = job_.job.accepted_files().size();
+  if (early_indexes_.size() + accepted_count / 1024 < accepted_count) {
     for (const auto& [index, file] : job_.job.accepted_files()) {
       if (early_indexes_.insert(index).second && needs_read(file)) {
         tasks_.set_need(index, Need::kRequired);

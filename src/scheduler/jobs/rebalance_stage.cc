@@ -142,10 +142,7 @@ bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>
   }
   std::vector<uint32_t> outdated_indexes;
   for (const auto& [index, group] : groups_) {
-    const auto has_moved = [&, holder = group.holder](uint32_t run_id) {
-      return find_holder(run_id) != holder;
-    };
-    if (!tasks_->is_running(index) && std::ranges::any_of(group.run_ids, has_moved)) {
+    if (!tasks_->is_running(index) && has_moved_run(group)) {
       outdated_indexes.push_back(index);
     }
   }
@@ -160,21 +157,28 @@ void RebalanceStage::create_groups() {
   const proto::Query& query = rebalancer_.get_query();
   const size_t max_group_count =
       2 + kMaxQueryBytesInFlight / (query.cuts().size() + 2 * query.sample_strides().size() + 1);
-  // Waiting until half are answered keeps the number of passes over the runs small.
-  if (2 * groups_.size() > max_group_count) return;
-  std::map<WorkerIndex, std::vector<uint32_t>> runs_by_holder;
   std::erase_if(ungrouped_run_ids_, [&](uint32_t run_id) {
     const std::optional<WorkerIndex> holder = find_holder(run_id);
-    const bool has_capacity = groups_.size() + runs_by_holder.size() < max_group_count;
-    if (!holder || !(has_capacity || runs_by_holder.contains(*holder))) return false;
-    runs_by_holder[*holder].push_back(run_id);
-    return true;
+    if (holder) waiting_run_ids_[*holder].push_back(run_id);
+    return holder.has_value();
   });
-  for (auto& [holder, run_ids] : runs_by_holder) {
-    const uint32_t index = run_ids.front();
-    groups_[index] = {holder, std::move(run_ids)};
+  while (!waiting_run_ids_.empty() && groups_.size() < max_group_count) {
+    auto entry = waiting_run_ids_.extract(waiting_run_ids_.begin());
+    RunGroup group{entry.key(), std::move(entry.mapped())};
+    if (has_moved_run(group)) {
+      ungrouped_run_ids_.insert(group.run_ids.begin(), group.run_ids.end());
+      continue;
+    }
+    std::ranges::sort(group.run_ids);
+    const uint32_t index = group.run_ids.front();
+    groups_[index] = std::move(group);
     tasks_->set_need(index, Need::kRequired);
   }
+}
+
+bool RebalanceStage::has_moved_run(const RunGroup& group) const {
+  return std::ranges::any_of(group.run_ids,
+                             [&](uint32_t run_id) { return find_holder(run_id) != group.holder; });
 }
 
 void RebalanceStage::dissolve_group(uint32_t task_index) {

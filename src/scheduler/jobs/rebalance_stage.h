@@ -42,6 +42,7 @@ class RebalanceStage final : public Stage {
 
   void start_round();
   void create_groups();
+  bool has_moved_run(const RunGroup& group) const;
   void dissolve_group(uint32_t task_index);
   void report_late_holder(const Attempt& attempt);
   void report_lost_runs(uint32_t task_index, const std::string& reason);
@@ -60,6 +61,8 @@ class RebalanceStage final : public Stage {
   std::optional<ExternalSearch> search_;
   std::map<uint32_t, RunGroup> groups_;  // Unanswered. The task index is the first run id.
   std::set<uint32_t> ungrouped_run_ids_;
+  // By holder: the runs whose query waits for the answers of other groups.
+  std::map<WorkerIndex, std::vector<uint32_t>> waiting_run_ids_;
   uint32_t answered_run_count_ = 0;
   uint32_t answer_count_ = 0;
 };

@@ -69,13 +69,10 @@ void delete_dropped_runs(Context& context, WorkerTable& workers, WorkerIndex hol
 RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
     : job_(job), runs_(runs), inputs_(job.job), start_time_(job.context.get_now()) {
   for (const proto::Split& split : job.job.splits()) {
-    const partition::Extents extents = partition::get_split_extents(inputs_, split);
-    Entry& entry =
-        entries_.emplace_back(Entry{split, partition::compute_version_hash(split, extents)});
-    for (const proto::Extent& extent : extents) {
-      entry.size_bytes += partition::estimate_extent_bytes(extent);
-      entry.is_size_estimated |= proto::is_compressed(extent.file());
-    }
+    const partition::SplitSummary summary = partition::summarize_split(inputs_, split);
+    Entry& entry = entries_.emplace_back(Entry{split, summary.version_hash});
+    entry.size_bytes = summary.size_bytes;
+    entry.is_size_estimated = summary.has_compressed_file;
     job.budget.add_task(entry.size_bytes);
     input_bytes_ += entry.size_bytes;
     estimated_count_ += entry.is_size_estimated ? 1 : 0;

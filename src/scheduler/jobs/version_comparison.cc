@@ -55,10 +55,8 @@ std::vector<VersionComparison::Comparison> VersionComparison::plan_comparisons(
     }
   }
   return select_extents(inputs,
-                        [this](const proto::Split&, uint32_t file_index, proto::InputFile& file) {
-                          const auto version = versions_.find(file_index);
-                          if (version != versions_.end()) file.set_version(version->second);
-                          return version != versions_.end();
+                        [this](const proto::Split&, uint32_t file_index, const proto::InputFile&) {
+                          return versions_.contains(file_index);
                         });
 }
 
@@ -103,11 +101,20 @@ std::vector<VersionComparison::Comparison> VersionComparison::select_extents(
     const proto::PinnedInputs& inputs, const FileSelector& select_file) const {
   std::vector<Comparison> comparisons;
   for (const proto::Split& split : job_.job.splits()) {
+    bool has_selected_file = false;
+    for (uint32_t offset = 0; offset < split.file_count() && !has_selected_file; ++offset) {
+      const uint32_t index = split.first_file_index() + offset;
+      has_selected_file = select_file(split, index, inputs.get_file(index));
+    }
+    if (!has_selected_file) continue;
     std::vector<uint32_t> file_indexes;
     partition::Extents extents = partition::get_split_extents(inputs, split, &file_indexes);
     Comparison comparison{&split};
     for (int index = 0; index < extents.size(); ++index) {
-      if (!select_file(split, file_indexes[index], *extents[index].mutable_file())) continue;
+      if (!select_file(split, file_indexes[index], extents[index].file())) continue;
+      if (const auto version = versions_.find(file_indexes[index]); version != versions_.end()) {
+        extents[index].mutable_file()->set_version(version->second);
+      }
       *comparison.extents.Add() = std::move(extents[index]);
       comparison.file_indexes.push_back(file_indexes[index]);
       comparison.extent_indexes.push_back(index);

@@ -47,9 +47,9 @@ class VersionComparison final : public Stage {
     bool compares_stored_bytes = false;
   };
 
-  // Returns whether to compare a file's extent in a split, and may set the file's version.
+  // Returns whether to compare a file's extent in a split.
   using FileSelector =
-      std::function<bool(const proto::Split&, uint32_t file_index, proto::InputFile&)>;
+      std::function<bool(const proto::Split&, uint32_t file_index, const proto::InputFile&)>;
 
   std::vector<Comparison> plan_comparisons(const std::vector<proto::InputFile>& modified_files);
   std::vector<Comparison> plan_second_read() const;

@@ -4,13 +4,26 @@
 #include <numeric>
 
 namespace rangesort::scheduler {
+namespace {
+
+// With more attempts, one event hardly changes a share, so the shares last until the next tick.
+constexpr size_t kMaxVisitedAttemptCount = 2000;
+
+}  // namespace
 
 void HostBalancer::record_success(const Attempt& attempt) {
   hosts_.resize(cluster_.workers.get_host_count());
-  ++hosts_[cluster_.workers.get_worker(attempt.worker_index).host_index].completed_work;
+  Host& host = hosts_[cluster_.workers.get_worker(attempt.worker_index).host_index];
+  ++host.completed_work;
+  host.remaining_work = std::max(host.remaining_work - (1 - attempt.progress.fraction), 0.0);
 }
 
 void HostBalancer::update_shares(const AttemptTable::Group& attempts, size_t queued_count) {
+  if (attempts.size() > kMaxVisitedAttemptCount && has_recent_shares_ &&
+      hosts_.size() == cluster_.workers.get_host_count()) {
+    return;
+  }
+  has_recent_shares_ = true;
   hosts_.resize(cluster_.workers.get_host_count());
   const auto is_usable = [&](const Worker& worker) {
     return worker.is_connected() && !worker.draining &&

@@ -17,6 +17,7 @@ class HostBalancer {
   void record_success(const Attempt& attempt);
   // Computes each host's share of the running and the queued work.
   void update_shares(const AttemptTable::Group& attempts, size_t queued_count);
+  void handle_tick() { has_recent_shares_ = false; }
   // Whether the worker's host is idle, or its share has room for most of another task. This and
   // record_start require update_shares after the worker has joined.
   bool has_room(const Worker& worker) const;
@@ -32,6 +33,7 @@ class HostBalancer {
 
   const Cluster& cluster_;
   std::vector<Host> hosts_;
+  bool has_recent_shares_ = false;
 };
 
 }  // namespace rangesort::scheduler

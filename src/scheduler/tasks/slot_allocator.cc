@@ -1,6 +1,8 @@
 #include "scheduler/tasks/slot_allocator.h"
 
 #include <algorithm>
+#include <numeric>
+#include <span>
 #include <tuple>
 
 namespace rangesort::scheduler {
@@ -11,6 +13,9 @@ constexpr size_t kMinLargeClusterSize = 64;
 // A reduce mostly waits for holders and for the store, so a host needs this many to stay busy. More
 // would only add connections and lengthen the last wave.
 constexpr uint32_t kReduceThreadsPerCpu = 2;
+// The shuffle's requests grow with the square of the hosts that map and reduce. Beyond this many,
+// they cost more than the further hosts gain.
+constexpr uint32_t kMaxShuffleHostCount = 1024;
 
 uint64_t get_reserved_bytes(const Worker& worker, const TaskMemory& memory) {
   return memory.memory_bytes == 0 ? worker.hello.arena_bytes() / worker.hello.max_task_count()
@@ -68,9 +73,35 @@ bool SlotAllocator::has_free_slot(const Worker& worker) const {
   return has_free_slot(worker, compute_usage(worker));
 }
 
-std::vector<const Worker*> SlotAllocator::list_candidates() const {
+void SlotAllocator::update_unfilled_workers() {
+  const std::vector<WorkerIndex>& released = cluster_.attempts.get_released_workers();
+  const size_t worker_count = cluster_.workers.get_workers().size();
+  if (clear_count_ == cluster_.attempts.get_clear_count() && worker_count_ == worker_count) {
+    for (const WorkerIndex index : std::span(released).subspan(release_count_)) {
+      const auto position = std::ranges::lower_bound(unfilled_indexes_, index);
+      if (position == unfilled_indexes_.end() || *position != index) {
+        unfilled_indexes_.insert(position, index);
+      }
+    }
+  } else {
+    unfilled_indexes_.resize(worker_count);
+    std::iota(unfilled_indexes_.begin(), unfilled_indexes_.end(), 0);
+  }
+  clear_count_ = cluster_.attempts.get_clear_count();
+  release_count_ = released.size();
+  worker_count_ = worker_count;
+  // A worker that reconnects may have more memory.
+  std::erase_if(unfilled_indexes_, [&](WorkerIndex index) {
+    return !cluster_.attempts.get_attempts_on(index).empty() &&
+           !has_free_slot(cluster_.workers.get_worker(index));
+  });
+}
+
+std::vector<const Worker*> SlotAllocator::list_candidates() {
+  update_unfilled_workers();
   std::vector<std::tuple<uint32_t, uint32_t, uint64_t, uint32_t, WorkerIndex>> entries;
-  for (const Worker& worker : cluster_.workers.get_workers()) {
+  for (const WorkerIndex index : unfilled_indexes_) {
+    const Worker& worker = cluster_.workers.get_worker(index);
     if (!cluster_.is_responsive(worker.index) || !accepts_tasks(worker)) continue;
     const bool has_lasting_result = kind_ == proto::MAP_TASK || kind_ == proto::REDUCE_TASK;
     if (has_lasting_result && !cluster_.workers.is_join_durable(worker)) continue;
@@ -102,15 +133,19 @@ std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::Tas
   if (cluster.workers.get_connected_count() < kMinLargeClusterSize) return is_oversubscribed;
   const uint32_t threads_per_cpu = kind == proto::REDUCE_TASK ? kReduceThreadsPerCpu : 1;
   std::vector<uint32_t> thread_counts(cluster.workers.get_host_count());
+  uint32_t free_host_count =
+      kind == proto::MAP_TASK || kind == proto::REDUCE_TASK ? kMaxShuffleHostCount : UINT32_MAX;
   const auto& workers = cluster.workers.get_workers();
   for (size_t index = 0; index < workers.size(); ++index) {
     // Reduces take a host's last workers, so that those with runs have idle memory to cache them.
     const Worker& worker = workers[kind == proto::REDUCE_TASK ? workers.size() - 1 - index : index];
     uint32_t& thread_count = thread_counts[worker.host_index];
-    if (thread_count > 0 && thread_count >= threads_per_cpu * worker.hello.host_cpu_count()) {
+    if (thread_count > 0 ? thread_count >= threads_per_cpu * worker.hello.host_cpu_count()
+                         : free_host_count == 0) {
       is_oversubscribed[worker.index] = true;
     } else if (cluster.health.get_health(worker.index).state == HealthState::kHealthy &&
                !worker.draining && is_usable(worker)) {
+      free_host_count -= thread_count == 0 ? 1 : 0;
       thread_count += worker.hello.thread_count();
     }
   }

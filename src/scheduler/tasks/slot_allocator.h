@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "scheduler/cluster/cluster.h"
@@ -25,7 +26,7 @@ class SlotAllocator {
   bool is_blocked(const Worker& worker, Duration timeout) const;
   // Returns the responsive workers with a free slot: least loaded first, then for maps those with
   // the least scratch in use, and then one worker of each host before a second.
-  std::vector<const Worker*> list_candidates() const;
+  std::vector<const Worker*> list_candidates();
 
  private:
   struct Usage {
@@ -34,6 +35,7 @@ class SlotAllocator {
     uint64_t reserved_bytes = 0;
   };
 
+  void update_unfilled_workers();
   void add_usage(const Worker& worker, const Attempt& attempt, Usage& usage) const;
   Usage compute_usage(const Worker& worker) const;
   bool has_free_slot(const Worker& worker, const Usage& usage) const;
@@ -41,6 +43,12 @@ class SlotAllocator {
   const Cluster& cluster_;
   proto::TaskKind kind_;
   TaskMemory memory_;
+  // Has every worker with a free slot, so that an event between two ticks visits few others.
+  std::vector<WorkerIndex> unfilled_indexes_;
+  // The states of the tables that it reflects.
+  std::optional<uint64_t> clear_count_;
+  size_t release_count_ = 0;
+  size_t worker_count_ = 0;
 };
 
 // Whether plans and waits may count on the worker: it is connected, is not draining, and has a slot
@@ -49,7 +57,8 @@ class SlotAllocator {
 bool is_usable_worker(const Cluster& cluster, const Worker& worker);
 
 // Returns, for each worker of a large cluster, whether other usable workers already
-// occupy all CPUs of its host with tasks of `kind`. See journal/holder-count.md.
+// occupy all CPUs of its host with tasks of `kind`, or as many hosts as one job may
+// use. See journal/holder-count.md and journal/ten-times-the-cluster.md.
 std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,
                                               const std::function<bool(const Worker&)>& is_usable);
 

@@ -341,6 +341,7 @@ void TaskSet::abort_isolated_attempts() {
 
 void TaskSet::handle_tick() {
   is_oversubscribed_.clear();
+  balancer_.handle_tick();
   // Progress changes the shares of the hosts.
   if (policy_.balances_hosts) searched_capacity_version_.reset();
   abort_isolated_attempts();
