@@ -58,3 +58,14 @@ A model that did not write this code ran 156 inputs through it and through relea
 The lookup of names costs up to four requests for a file of text records that has words such as `a.b`, and none for binary records. A translated `certutil`, `Format-List` and CSV were refused; one rule, the only hash in the text, reads them all. So were the dot files of an upload account's home directory, which 1.3 skipped.
 
 Left as they are, each with an error: binary and base64 hashes, and the formats of `shasum -U`, `rhash --sfv`, `md5deep -z` and `gpg --print-md`. Two that gave no error became [bug 350](bug-350-checksum-file-beside-a-glob.md) and [bug 351](bug-351-hidden-data-with-a-suffix.md).
+
+## Exact rules of the search
+
+As of release 2.0; from `docs/input.md`.
+
+Each listed file is opened by name, and its stored bytes are hashed. One that is missing or differs is a bad file, and so is a checksum file with an invalid line, or one that is named for input files and lists no existing file. `--require-checksums` makes every unlisted file bad too; pass it if the checksum file may arrive after its data.
+
+- Formats: Those of `sha256sum` with any options, BSD, OpenSSL, `certutil` and `Get-FileHash`, in UTF-8 or UTF-16. `NAME.sha256` may be any text with exactly one hexadecimal hash. A signature is not checked.
+- Paths: Relative to the checksum file. A producer's own directory, as in `/export/a.dat`, is removed. The only hash in `NAME.sha256` may stand for `NAME`. Files that the input does not select are ignored.
+- Search: In the input, beside each named file, and in each directory that a glob passes, if listing is permitted. `NAME.md5` beside an unselected `NAME` is not read. `--exclude` skips one.
+- Cost: A file that several maps share is read once more, by one of them. On S3, each search takes a request for every 1,000 names in the directory, so give each night its own.

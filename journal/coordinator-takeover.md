@@ -53,3 +53,11 @@ maps. The logs were not kept, so the first cause is inferred from the code.
 The cost: if workers died with the leader, their maps rerun 6 s after the takeover, not 2.5 s.
 Reducers' reports could end that wait, but the new leader does not know which runs an absent worker
 held, so it could not tell them from those of workers that are merely late.
+
+## Slow writes and missing files
+
+As of release 2.0; from `docs/storage.md`.
+
+A write that takes over 3 s lets a standby take over once. The replaced leader then extends its own takeover timeout by three times that duration, or at most 1 s for each 64 KiB written. The extension ends once the successor has written those records, or 15 minutes after its own duration.
+
+A corrupt, newer or missing file stops the coordinator, which names it. A running leader instead writes a snapshot before it confirms the next submission or cancellation. If all files vanish from a POSIX directory, it waits for them. A coordinator that starts without any file begins an empty log, unless it expects a cluster id.

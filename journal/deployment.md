@@ -13,3 +13,24 @@ Each problem was reproduced by following 1.0's documents as written.
 | `RangesortNoRecentSuccess` ignored the timestamp 0, so a cluster that never succeeded never alerted. | For 0, the 26 hours start at the first scrape. | `for: 26h` on the value 0: any gap, such as a takeover, restarts that period. |
 
 The container tests supply cgroup files in a mount namespace. They show that the limits are read and applied to the defaults, not that the kernel's enforcement leaves enough room.
+
+## Limits of descriptors, cgroups and drains
+
+As of release 2.0; from `docs/deployment.md`.
+
+- Open files: A hard limit of 8 for each worker in the cluster, and at least 256. Less costs handshakes. Hard disks need 48 for each. A worker uses at most one of its `--threads` for each 16. The coordinator accepts one worker or client for each, except for a reserve of 64 or a sixteenth, whichever is more.
+- Threads: A process at its limit of threads reads with fewer. If it cannot create a necessary one for 5 s, it exits with status 3.
+
+Compressible records need less scratch. Each backup attempt or rerun adds one map's input, and so does each running map if `--dry-run` shows three passes. Each pair of a map and a range adds 48 bytes.
+
+Defaults follow the lowest memory limit and CPU quota of the process's cgroup (v1 or v2) and its ancestors. That covers Docker, Kubernetes, and systemd's `MemoryMax=`, `MemoryHigh=` and `CPUQuota=`.
+
+| Default | Under a limit |
+|---|---|
+| CPU count | The quota rounded up, or the affinity mask if that is less; `cpu_count` in `workers --json` |
+| `--memory` | At most half of the memory limit |
+| `--workers` of `sort` | As many as fit in the CPU count and in half of the memory limit |
+
+An explicit `--memory` is used as given, with a warning if it exceeds the limit.
+
+- Workers run under systemd's `SystemCallFilter=@system-service`.

@@ -57,3 +57,14 @@ A model that did not write the test doubted that records of one repeated value o
 | Wrong size: the others | 8,115 | 7,820 | 7,820 |
 
 In all 34 lost finds, the cycle is a multiple of the wrong size, which the test could never reliably see. Requiring the period to divide the file's size was rejected, since a header or a cut would then hide a wrong size.
+
+## Exact rules of the test
+
+As of release 2.0; from `docs/input.md`.
+
+A file is *lines* if its first 64 KiB are one of these. Each of its records must then be one line.
+
+- Text with a line end. Text has no control characters but TAB, LF, FF and CR, apart from one in 16 KiB and final padding.
+- Text with NUL bytes, in at least eight lines of which nearly all have one size. A line feed beside a NUL byte, or at a constant offset inside the records, may be an integer field, and is no line end unless each record consists of several such lines.
+
+The start of any other file, if it has 16 records and 1 KiB, is compared with itself. The file is bad if its bytes match far better at another distance, or from the start of each line, than in the columns of its records. That finds most wrong record sizes, length prefixes and line ends, and the error names the distance. It cannot see a size above 1 KiB, a divisor or a multiple of `--record-size`, or anything in random bytes.

@@ -37,3 +37,24 @@ Sources are copied into each later output instead of being followed by URL, sinc
 ## Late files of a corrected output
 
 Its input URLs are an output and some files, so nothing is ever late there. The output therefore inherits the directories of its earlier outputs. A directory is ignored once it holds none of the sources, or a weekly merge would report today's files in a reused directory as late.
+
+## Exact rules of globs and patterns
+
+As of release 2.0; from `docs/input.md`.
+
+An input URL names a file, a directory (recursive) or a glob. A glob has `*`, `?` or `[...]` within path components, but no `**`. `?` and `[...]` match one UTF-8 character; classes such as `[:alpha:]` have non-ASCII members if the locale `C.UTF-8` is installed. A glob with a final slash matches only directories. On S3, a URL with a final slash is a prefix. A directory with a rangesort manifest is read through the manifest. If another program's `_manifest.json` is taken for a damaged one, pass `--exclude _manifest.json`.
+
+- It is an S3 object named unlike the data: `depot-b` among `*.dat`, or an empty `depot.fr`. MinIO hides the prefix of that name. Empty flags such as `*.done` and `*.ok` pass.: Refused: `--include`
+- On a versioned MinIO bucket, it is a deleted object without an extension, and the data has one. Each of its versions hides the prefix.: Refused: `--exclude`
+- It starts with the signature of gzip, zstd, LZ4, bzip2, xz, Snappy, zip, 7z, tar, Parquet, ORC, Avro, Arrow or UTF-16. For `*.gz` and `*.zst`, the decompressed content counts.: Bad file: `--include`
+- It has an unwritten extent or a hole, like an unfinished upload, other than in the NUL padding of its last record, and no checksum file lists it. On NFS, SMB, Ceph and FUSE, which may hide those, 4 KiB of zeros at its end count too.: Bad file: `--include`
+
+A refusal lists the first 20 files and their total. The start of 16 files is checked before any work.
+
+A pattern of `--exclude` or `--include` matches the end of a path, as typed or with the symbolic links of its input URL resolved. A link below that URL is matched by its own name. One that is absolute, has a scheme or has `..` names a path, as in `--input`. Excluding a link does not exclude its target. A final slash after a wildcard excludes only directories.
+
+| The pattern matches | Result |
+|---|---|
+| An input URL, the directory in which a glob starts, or anything below | Skipped |
+| Any directory above a file that is named in the input | Skipped, but refused if the pattern is relative and the input also has a directory or glob, for which it may be meant |
+| A directory further above an input directory or glob | Skipped if the pattern is absolute. Otherwise ignored if that holds for all input URLs, and refused if only for some, as typed or with their links resolved. |

@@ -84,3 +84,13 @@ A job's maps summarize the ranges in its input. A dataset's ranges are in no lat
 ## Files beside an earlier output
 
 With the check only after the maps, a job silently sorted a copy of a source of release 1.0, and one of a source of an output that it read in part: the maps have no digest of either. Release 1.3 had refused both in the listing. For those two kinds of sources, the listing again compares the first 64 KiB of each file. It does not for the others, because a file that starts with a reference block would look like a copy. A file that still has a source's version is refused unread.
+
+## Rates for shared records, and sources without samples
+
+As of release 2.0; from `docs/input.md`.
+
+- Shares 10% or 25% of the records, in any order: 0.01%, 0.5% at most
+- Shares its first 10%, 25% or 40%: 0%, 0%, 4%
+- Shares its last 10% or 25%: 0.1%, 5%
+
+Sources that releases 1.1 to 1.3 sorted or mapped, and those of an output with over 300,000, have samples only of their first and last records. They overlap a file with the same start or end, such as a header of 9 records; for release 1.1, of one record. Release 1.0 recorded no checksums. A read matches its sources by size and ETag, or by size, URL and modification time. A job compares the starts of those that are unchanged, and refuses a file with the name, or the size and time, of another. Adoption reads the sources of 1.0 and 1.1 to complete their samples.

@@ -32,3 +32,19 @@ None was built; each fails a scenario of the mount tests.
 ## Cost
 
 One read of the marker for each takeover, and one log record at a first election and for each newly used mount. Entries of unused mounts are never pruned, and take about 100 bytes each. The 481 lines of the known mounts became about 600, with the state marker and the functions that datasets share. So the code is not shorter, but has no thread, no editing and no owners by address. Autofs and real NFS were not tested.
+
+## Exact rules of recognition
+
+As of release 2.0; from `docs/storage.md`.
+
+| Directory | Recognized by | Recorded in |
+|---|---|---|
+| State | The cluster id in its `.rangesort-root` | `--cluster-id`; `~/.local/state/rangesort/cluster-HASH` for each `--state` path; the workers' scratch |
+| Input, output | Its mount points | The state, before a job is accepted |
+| Scratch subdirectory | The cluster id and the worker id in its `worker_id` | The coordinator |
+
+**State.** With `--cluster-id ID`, a coordinator waits for the state that has this id, and creates none. `--cluster-id saved`, which the package sets, names the id that this host last found there. Without the option, it waits only while a mount that held the state is absent. Without a lasting home directory, as in a container, it learns of that mount from the first worker that rejoins, and then waits. If the workers' scratch is new too, or the mount is FUSE, only `--cluster-id ID` tells an absent state from a new cluster. To start a new cluster instead of waiting, do what the message says. Include `.rangesort-root` in a backup.
+
+**Input and output.** A mount that a job has used is expected on every host. It is present if its path is mounted from the same source directory, or shows the same directory by inode number, as on the file server itself. On FUSE, another host needs only a directory that is not empty. A mount that a leader had but never used is expected on every host too, while its mount point is empty or missing. No record covers any other mount, so name all in `RequiresMountsFor`.
+
+A job also waits if its input files or its staging directory vanish and leave an empty directory that is older than they are, as when a file server's own disk is unmounted. `--prepare` changes nothing while a URL that had files matches none, until the other input exceeds the prepared size.

@@ -40,3 +40,22 @@ New connections go to the address that failed longest ago, and a connection atte
 Only the retries of a map that found a file unreadable get references, so other maps read nothing more. The read before matters because an outage can end between the failure and the read after. A reference must be on the same file system or bucket, and its first pages are evicted from the page cache. The candidates are at distances 1, 2, 4 and so on in input order, so the scheduler needs no list of readable files. The coordinator applies the same rule to the heads that a listing reads.
 
 Without a reference, the job fails and can be resumed. That includes a job of one file, where an omission could only publish an empty output. A preparation still omits the file, because the next command reads it again. An outage of one server of a striped file system looks like bad sectors, so since [bug 54](bug-054-partial-outage-omits-files.md) `EIO` omits no file. No test shows the eviction's effect: that needs a device that fails while its pages stay cached.
+
+## Exact rules of retries and cached listings
+
+As of release 2.0; from `docs/storage.md`.
+
+- Connection or server error, truncated reply, or a stall: The request is retried for 30 s, or 3 s if the endpoint has never replied. Then the task is retried for 15 minutes.
+- A gateway's own page: without a request id, a 404 without an S3 error code, a 200 with HTML or without an ETag, or for a read of records any status without such a code but 401, 403, 412 and 416: The same
+- Throttling: The same, with up to 0.5 s between a process's requests
+- A GET or HEAD has no first byte after twice the recent 90th percentile, and at least 0.25 s: It is sent up to twice more, and the first reply is read. That adds at most 10% to the reads.
+- A state log write is 0.5 s late: It is sent again, so that no standby takes over.
+
+A request has *stalled* after 15 s without progress, and its retry on a new connection after 60 s. An upload gets up to 60 s if it is a process's first, or if recent ones were slow. A conditional write always gets 60 s, because MinIO may store only part of an abandoned one.
+
+A cached listing can lack new input. On sshfs, the coordinator waits 21 s, the default timeout of the cache, and then until each directory's listing comes from the server. It opens each named file, which renews its attributes. Concurrent commands for one directory take turns. `late_files`, `changed_files` and readers' globs may be that old.
+
+It refuses a directory on sshfs whose cached listing does not expire in a further 65 s, and any `fuse.*` type but bindfs, ceph-fuse, encfs, fuse-overlayfs, glusterfs, gocryptfs, juicefs, mergerfs, squashfuse and unionfs. `--include MOUNT_POINT` accepts a mount whose listings are current. A cache beneath an accepted mount, or in one of the plain type `fuse`, is not detected without a checksum file.
+
+- Cloudflare R2 needs parts of equal size, which are smaller. Another store gets them once it has refused a worker's upload with `InvalidPart`.
+- A worker too small for a 5 MiB part writes each file with one PUT. The job then gets more ranges, or is refused if its options fix them.
