@@ -162,3 +162,7 @@ The job of 4.62 s has 0.19 s of planning, which waits for joining workers, 0.20 
 of rebalancing, 1.94 s of reduces and 0.22 s of commit. 25 of the 32 cores are busy on average. Its CPU time, with the
 store's, would fill 3.6 s; at the best known 3.7 CPU s/GB the limit is 2.8 s. In the raw job, MinIO takes more CPU
 time than the workers. `dataset sync` and the two other payloads were not timed at this size.
+
+## After the second speed work
+
+Questions for a cluster of 128 hosts. The coordinator's waits and the reducers' small slices were shortened on one machine and on 32 VMs, but both grow with the host count: what remains of the 8 s of waiting and of the 20 s of reduces with 1,000 workers? What does the silent loss of a host, or of a quarter of the worker hosts, cost at that size?
