@@ -16,6 +16,8 @@ namespace {
 // little else overlaps any of those sources, so a few of them stand for all.
 constexpr size_t kMaxRareKeyCount = 64;
 constexpr size_t kCommonKeyCandidateCount = 4;
+// See list_postings, and journal/month-benchmark.md.
+constexpr size_t kMinSkippedGroupRatio = 16;
 
 // Finds the hashes that are added twice, and at most one in eight of the others.
 class RepeatedHashFilter {
@@ -115,9 +117,9 @@ class SourceMatcher {
     });
   }
 
-  void visit_keys(const auto& visit) const {
+  void visit_keys(uint32_t first_rank, const auto& visit) const {
     std::vector<IndexKey> keys;
-    for (uint32_t rank = 0; rank < ranked_indexes_.size(); ++rank) {
+    for (uint32_t rank = first_rank; rank < ranked_indexes_.size(); ++rank) {
       compute_index_keys(get_file(ranked_indexes_[rank]), keys);
       visit(rank, keys);
     }
@@ -126,15 +128,23 @@ class SourceMatcher {
   // Returns the postings of the keys that may repeat, in order of rank, one for each key of a
   // source.
   std::vector<Posting> list_postings() const {
+    // A key of the first group matters only if a later group has it. If those are small, as a late
+    // file is beside its night, their keys alone make the filter, and all count as repeated.
+    uint32_t first_rank = 0;
+    while (get_group(first_rank) == get_group(0)) ++first_rank;
+    if (first_rank < kMinSkippedGroupRatio * (ranked_indexes_.size() - first_rank)) first_rank = 0;
     size_t key_count = 0;
-    visit_keys([&](uint32_t, const std::vector<IndexKey>& keys) { key_count += keys.size(); });
-    RepeatedHashFilter filter(key_count);
-    visit_keys([&](uint32_t, const std::vector<IndexKey>& keys) {
-      for (const IndexKey& key : keys) filter.add_hash(key.hash);
+    visit_keys(first_rank, [&](uint32_t, const auto& keys) { key_count += keys.size(); });
+    RepeatedHashFilter filter(first_rank == 0 ? key_count : kMinSkippedGroupRatio * key_count);
+    visit_keys(first_rank, [&](uint32_t, const std::vector<IndexKey>& keys) {
+      for (const IndexKey& key : keys) {
+        filter.add_hash(key.hash);
+        if (first_rank > 0) filter.add_hash(key.hash);
+      }
     });
     std::vector<Posting> postings;
     postings.reserve(key_count);  // Unused capacity takes no memory, unlike doubling.
-    visit_keys([&](uint32_t rank, std::vector<IndexKey>& keys) {
+    visit_keys(0, [&](uint32_t rank, std::vector<IndexKey>& keys) {
       // Without a branch, the cache misses of one source overlap.
       auto end = keys.begin();
       for (const IndexKey key : keys) {

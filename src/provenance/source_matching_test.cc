@@ -60,6 +60,19 @@ TEST(SourceMatchingTest, AgreesWithAComparisonOfAllPairs) {
   EXPECT_EQ(counts.size(), 3);
 }
 
+TEST(SourceMatchingTest, FindsTheCopiesAmongFewFilesAfterALargeGroup) {
+  std::vector<proto::SourceFile> files;
+  files.reserve(203);
+  for (uint64_t index = 0; index < 200; ++index) {
+    files.push_back(make_source(make_records(1000 * index, 100), index));
+  }
+  files.push_back(make_source(make_records(7000, 130), 200));
+  files.push_back(make_source(make_records(500'000, 100), 201));
+  files.push_back(make_source(make_records(500'000, 130), 202));
+  EXPECT_EQ(list_matches(match_files(files, /*first_new_index=*/200)),
+            (std::map<size_t, size_t>{{200, 7}, {202, 201}}));
+}
+
 TEST(SourceMatchingTest, FindsOnlyTheCopiesAmongManyFilesWithOneHeaderAndFiller) {
   const Records start = join_records({make_records(0, 15), Records(20, 15)});
   std::vector<Records> contents;
