@@ -34,6 +34,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [moved-inputs](moved-inputs.md): an input moves only by a declaration.
 - [change-feed](change-feed.md): the change feed, tags, key lists and seeks in `open_table`.
 - [nights-on-the-status-page](nights-on-the-status-page.md): the faults of the status page that an operator found.
+- [month-benchmark](month-benchmark.md): the fixed costs of a sync, `--watch`, and the time to a late file in a month of 1.36 PB.
 - [dataset-job-cleanup](dataset-job-cleanup.md): the cleanup of a dataset's job.
 
 ## Sorting on one worker

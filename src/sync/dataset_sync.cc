@@ -321,6 +321,8 @@ class DatasetSync {
       return;
     for (size_t index = 0; index < targets_.size(); ++index) {
       if (targets_[index].is_preparation || !result_.partitions[index].status.ok()) continue;
+      // A merge that fails must not be repeated in each round of a watch.
+      if (options_.is_quick_round && result_.partitions[index].jobs.empty()) continue;
       const int32_t priority = std::max(options_.job.priority, INT32_MIN + 1) - 1;
       const Status status = compact_late_outputs(*log_, cluster_, targets_[index].name, priority);
       if (status.ok()) continue;
@@ -333,7 +335,7 @@ class DatasetSync {
   bool needs_output_check(const PartitionTarget& target) const {
     const proto::Partition* const partition = dataset::find_partition(get_snapshot(), target.name);
     if (target.is_preparation || partition == nullptr) return false;
-    return !options_.checks_only_damaged_outputs ||
+    return !options_.is_quick_round ||
            std::ranges::count(partition->pending_files(), proto::PendingFile::DAMAGED,
                               &proto::PendingFile::reason) > 0;
   }
@@ -341,7 +343,7 @@ class DatasetSync {
   Status check_live_outputs() {
     if (!log_ || std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
       return {};
-    const bool reads_records = !options_.is_dry_run && !options_.checks_only_damaged_outputs;
+    const bool reads_records = !options_.is_dry_run && !options_.is_quick_round;
     OutputCheckOptions options{.verified_bytes = reads_records ? verified_bytes_ : 0,
                                .records_damage = !options_.is_dry_run};
     for (size_t index = 0; index < targets_.size(); ++index) {

@@ -69,7 +69,7 @@ Status watch_dataset(SyncOptions options, const ClusterOptions& cluster_options,
     const Clock::time_point start_time = Clock::now();
     console::start_diagnostic_round();
     options.delayed_attempts = retries.list_delayed_attempts(start_time);
-    options.checks_only_damaged_outputs = start_time < output_check_time;
+    options.is_quick_round = start_time < output_check_time;
     const Result<SyncResult> result = sync_dataset(options, cluster_options, stop);
     if (!stop.get_stop_reason().ok()) return {};
     if (options.dataset_id.empty() && is_refusal(result.status())) return result.status();

@@ -53,7 +53,8 @@ struct SyncOptions {
   std::string dataset_id;  // A root without this dataset is unavailable, and gets no new one.
   // By partition. They are not repeated unless its listing has changed.
   std::map<std::string, FailedAttempt> delayed_attempts;
-  bool checks_only_damaged_outputs = false;  // Of the partitions with a `damaged` entry.
+  // Checks only outputs with a `damaged` entry, and merges late ones only after a new one.
+  bool is_quick_round = false;
 };
 
 }  // namespace rangesort::sync

@@ -3,6 +3,7 @@ tagged version stays byte-identical."""
 
 import collections
 import itertools
+import os
 import random
 
 import pytest
@@ -15,7 +16,7 @@ from test_dataset_text import TextDataset
 
 pytestmark = [pytest.mark.usefixtures("storage_environment"),
               pytest.mark.filterwarnings("ignore::rangesort.OutputWarning")]
-STEP_COUNT = 8
+SEED_COUNT = int(os.environ.get("RANGESORT_FEED_TEST_SEEDS", 6))
 
 
 class History:
@@ -25,6 +26,7 @@ class History:
         self.generator = random.Random(seed)
         self.is_text = format_name != "fixed"
         self.format_name = format_name
+        self.correction_method = "rebuild" if seed % 5 == 4 else "retract"
         if not self.is_text:
             cluster.start(1)
         self.dataset = TextDataset(cluster, format_name) if self.is_text else Nights(cluster)
@@ -54,7 +56,7 @@ class History:
         return self.generator.choice(sorted(self.files))
 
     def sync_files(self):
-        self.dataset.run_sync("--changed-files", "replace")
+        self.dataset.run_sync("--changed-files", "replace", "--corrections", self.correction_method)
 
     def adopt_night(self):
         """Its output has no source column."""
@@ -89,6 +91,9 @@ class History:
         self.dataset.delete_file(path)
         del self.files[path]
 
+    def compact_nights(self):
+        self.dataset.run_command("compact", "--partition", "*", *self.dataset.get_cluster_options())
+
     def expire_night(self):
         day = self.live_days.pop(0)
         self.dataset.run_command("expire", "--partition", day)
@@ -101,7 +106,7 @@ class History:
         self.versions[version] = {day: collections.Counter(
             record for path, records in self.files.items() if day in path for record in records)
             for day in self.live_days}
-        if self.generator.random() < 0.4:
+        if not self.tagged_contents or self.generator.random() < 0.4:
             self.dataset.run_command("tag", f"v{version}")
             self.tagged_contents[version] = self.dataset.run_read().stdout
 
@@ -118,20 +123,21 @@ class History:
 
 
 @pytest.mark.parametrize(("format_name", "seed"), [
-    ("fixed", 1), ("fixed", 2), ("fixed", 3), ("fixed", 4), ("csv", 5), ("jsonl", 6)])
+    (("fixed", "fixed", "csv", "jsonl")[seed % 4], seed) for seed in range(1, SEED_COUNT + 1)])
 def test_feed_is_the_difference_of_any_two_versions(cluster, format_name, seed):
     history = History(cluster, format_name, seed)
     steps = [history.add_late_file, history.correct_file, history.withdraw_file]
-    steps += history.generator.choices(steps, k=STEP_COUNT - 6)
-    steps += [history.expire_night if seed % 3 == 0 else history.add_night]
+    steps += [history.generator.choice(steps),
+              history.expire_night if seed % 3 == 0 else history.add_night]
     history.generator.shuffle(steps)
+    steps.insert(history.generator.randint(2, len(steps) - 1), history.compact_nights)
     for step in [history.adopt_night if seed % 2 else history.add_night, history.add_night, *steps]:
         history.take_step(step)
     for earlier, later in itertools.combinations(history.versions, 2):
         history.check_feed(earlier, later)
 
+    history.take_step(history.compact_nights)
     history.dataset.run_command("vacuum", "--retention", "0s")
-    assert history.tagged_contents
     for version, content in history.tagged_contents.items():
         assert history.dataset.run_read("--as-of", f"v{version}").stdout == content
         history.check_feed(version, max(history.versions))
