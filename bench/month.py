@@ -93,6 +93,7 @@ class Month(contextlib.ExitStack):
     def apply_change(self, change: Change) -> float:
         """Returns the seconds until its commit, which is then `version`."""
         start_time = time.monotonic()
+        command: subprocess.Popen[str] | None
         if change.kind == "withdrawn":
             command = self._start_process(
                 "withdraw", "dataset", "withdraw", self.root, "--coordinator", self._address,
@@ -172,7 +173,7 @@ def read_digest(command: list[object]) -> Digest:
                           stderr=subprocess.DEVNULL) as process:
         assert process.stdout is not None
         while content := process.stdout.read(READ_BYTES):
-            ids = np.ndarray(len(content) // RECORD_SIZE, "S20", content, strides=RECORD_SIZE)
+            ids = np.frombuffer(content, [("id", "S20"), ("rest", f"V{RECORD_SIZE - 20}")])["id"]
             assert last_id <= ids[0] and (ids[:-1] <= ids[1:]).all(), command
             digest, last_id = add_digests(digest, compute_digest(content)), ids[-1]
     assert process.returncode == 0, command

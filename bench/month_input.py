@@ -33,7 +33,7 @@ class Change:
 def compute_digest(content: bytes) -> Digest:
     """Shares no code with the program's checksums."""
     words = np.frombuffer(content, np.uint32).reshape(-1, len(WORD_FACTORS))
-    hashes = np.einsum("ij,j->i", words, WORD_FACTORS, dtype=np.uint64)
+    hashes = words @ WORD_FACTORS
     hashes ^= hashes >> np.uint64(32)
     return len(hashes), int((hashes * WORD_FACTORS[0]).sum())
 
@@ -100,13 +100,13 @@ def stage_files(binary: str, directory: Path, size_bytes: int, changes: list[Cha
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir(parents=True)
         corrected_paths = {change.paths[0] for change in changes if change.kind == "corrected"}
+        paths = sorted({path for change in changes for path in change.paths})
+        night_bytes = size_bytes // (NIGHT_COUNT + len(DOUBLED_NIGHTS))
         with ProcessPoolExecutor(process_count) as pool:
-            futures = [pool.submit(
-                stage_night, binary, directory, night,
-                size_bytes // (NIGHT_COUNT + len(DOUBLED_NIGHTS)),
-                sorted({path for change in changes for path in change.paths
-                        if change.partition == get_partition(night)}), corrected_paths)
-                for night in range(NIGHT_COUNT)]
+            futures = [pool.submit(stage_night, binary, directory, night, night_bytes,
+                                   [path for path in paths if path.startswith(partition)],
+                                   corrected_paths)
+                       for night, partition in enumerate(map(get_partition, range(NIGHT_COUNT)))]
         digest_path.write_text(json.dumps(
             {path: digest for future in futures for path, digest in future.result().items()}))
     return {path: (count, checksum)

@@ -3,6 +3,7 @@
 import dataclasses
 import operator
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -72,6 +73,7 @@ def make_record_dtype(fields: Sequence[Field], formats: Sequence[str],
 
 def add_change_format(dtype: np.dtype) -> np.dtype:
     """As add_change_field. A type without fields becomes the field `record`."""
-    fields = {name: field[:2] for name, field in (dtype.fields or {"record": (dtype, 0)}).items()}
-    change = (np.dtype(f"S{CHANGE_BYTES}"), dtype.itemsize)
-    return np.dtype({**fields, make_change_name(list(fields)): change})  # type: ignore[arg-type]
+    fields: Any = dtype.fields or {"record": (dtype, 0)}
+    change = (f"S{CHANGE_BYTES}", dtype.itemsize)
+    specification: Any = {**fields, make_change_name(list(fields)): change}
+    return np.dtype(specification)
