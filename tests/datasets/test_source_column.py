@@ -216,3 +216,18 @@ def test_correction_of_a_last_copy_in_another_partition_takes_one_version(datase
     assert dataset.check_records([corrected, new]) == ""
     assert [partition["record_count"] for partition in dataset.get_status()["partitions"]] == [
         500, 500]
+
+
+@pytest.mark.all_storages
+def test_column_larger_than_its_buffer(cluster):
+    """The column of the only range has 6.3 MB, so on S3 it takes several parts."""
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    parts = np.random.default_rng(1).integers(2**63, size=(65, 110_000)).astype(">u8")
+    for index, part in enumerate(parts):
+        dataset.deliver_file(f"{FIRST}/{index:03}.dat", part)
+    cluster.run_command("dataset", "sync", *dataset.get_cluster_options(), "--output", dataset.url,
+                        "--input", dataset.get_file_url("{partition}"), "--key", "0:8",
+                        "--record-size", 8, "--ranges", 1)
+    live_keys = np.sort(np.concatenate(withdraw_every_third_file(dataset, parts)))
+    assert np.array_equal(np.frombuffer(dataset.run_read().stdout, ">u8"), live_keys)
