@@ -31,6 +31,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [window-samples](window-samples.md): samples that find a file inside a much larger one.
 - [dataset-sync](dataset-sync.md): what `dataset sync` decides itself, and what it leaves to a job.
 - [dataset-correction-chains](dataset-correction-chains.md): corrections that meet other changes.
+- [source-column](source-column.md): corrections and withdrawals that cost only their file.
 - [moved-inputs](moved-inputs.md): an input moves only by a declaration.
 - [change-feed](change-feed.md): the change feed, tags, key lists and seeks in `open_table`.
 - [nights-on-the-status-page](nights-on-the-status-page.md): the faults of the status page that an operator found.

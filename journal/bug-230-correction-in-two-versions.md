@@ -24,7 +24,7 @@ No small rule closes it. A retraction in the log alone needs readers that can le
 
 ## Fix
 
-With the source column, a claim may retract a source of any partition whose output has a column. The commit of night 2's output then also takes the old records out of night 1. While such a claim is open, night 1 cannot begin to rebuild that output, and the reverse, so the totals of neither can change before its commit.
+With the [source column](source-column.md), a claim may retract a source of any partition whose output has a column. The commit of night 2's output then also takes the old records out of night 1. While such a claim is open, night 1 cannot begin to rebuild that output, and the reverse, so the totals of neither can change before its commit.
 
 An adopted output has no column, and neither has one written with `--corrections rebuild`. Its old bytes are gone, so it can only be rebuilt without them, which still takes a version of its own. The manual states that as a limit.
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
+#include <map>
 #include <set>
 #include <string_view>
 
@@ -214,18 +215,28 @@ std::vector<proto::LateFile> describe_late_files(std::span<const std::string> la
   return late_files;
 }
 
-// The listing skips an output that its dataset has superseded. Its files then count as emptied.
-void add_superseded_files(const proto::JobRecord& job, const InputSelection& selection,
-                          InputChanges& changes) {
+// The files of an output count as emptied if its dataset has superseded it, so that the listing
+// skips it, or has retracted more of its sources than the job omits.
+void add_corrected_files(const proto::JobRecord& job, const InputSelection& selection,
+                         InputChanges& changes) {
   if (selection.outputs.empty()) return;
-  std::set<std::string_view> superseded_urls;
+  std::set<std::string_view> corrected_urls;
   for (const proto::SkippedFile& file : selection.skipped_files) {
-    if (file.reason() == proto::SkippedFile::SORTED) superseded_urls.insert(file.url());
+    if (file.reason() == proto::SkippedFile::SORTED) corrected_urls.insert(file.url());
   }
   const proto::PinnedInputs inputs(job);
-  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
-    const proto::InputFile& file = inputs.get_file(index);
-    if (!superseded_urls.contains(file.sorted_output_url())) continue;
+  std::map<std::string, size_t> omitted_counts;
+  for (const proto::InputFile& file : inputs.get_files()) {
+    omitted_counts[file.sorted_output_url()] +=
+        file.sorted_range().retractions().source_indexes_size();
+  }
+  for (const ListedOutput& output : selection.outputs) {
+    if (output.manifest.retracted_sources.size() > omitted_counts[output.url]) {
+      corrected_urls.insert(output.url);
+    }
+  }
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (!corrected_urls.contains(file.sorted_output_url())) continue;
     changes.modified_files.emplace_back().set_url(file.url());
   }
 }
@@ -312,7 +323,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job, const FileF
   RS_RETURN_IF_ERROR(check_omissions_are_late(job, selection));
   InputChanges changes;
   changes.late_urls = proto::find_late_urls(job, selection.files, &changes.modified_files);
-  add_superseded_files(job, selection, changes);
+  add_corrected_files(job, selection, changes);
   RS_RETURN_IF_ERROR(remove_renamed_files(job, selection.files, changes.late_urls));
   changes.late_files = describe_late_files(changes.late_urls, selection.files);
   std::ranges::move(selection.unfinished_output_urls, std::back_inserter(changes.late_urls));

@@ -5,10 +5,13 @@ import json
 import pytest
 
 from support.checker import read_manifest
-from support.datasets import REBUILD, Dataset, check_sorted_content, make_scans
+from support.datasets import REBUILD, RETRACT, Dataset, check_sorted_content, make_scans
 from support.outputs import publish_records
 from support.records import Job, make_records
 from test_dataset_read import FIRST, SECOND, History
+
+both_corrections = pytest.mark.parametrize("correction_option", [RETRACT, REBUILD],
+                                           ids=["retract", "rebuild"])
 
 
 def create_merge(cluster, inputs, output="month", *options):
@@ -91,16 +94,29 @@ def test_merge_is_not_verified_after_a_correction_of_its_input(cluster, storage)
     cluster.run_command("verify", url, "--output-only")
 
 
-def test_correction_before_the_seal_reaches_the_merge(cluster):
+def test_merge_is_verified_only_until_the_next_retraction_in_its_input(cluster, storage):
+    history = History(cluster)
+    parts = history.correct_file(RETRACT)
+    assert check_merge(cluster, create_merge(cluster, ["sorted"]), parts) == ""
+    url = storage.get_url("month")
+    cluster.run_command("verify", url)
+    history.dataset.withdraw_file(f"{FIRST}/b.dat")
+    assert "retract" in cluster.run_command("verify", url, expected_status=1).stderr
+    cluster.run_command("verify", url, "--output-only")
+
+
+@both_corrections
+def test_correction_before_the_seal_reaches_the_merge(cluster, correction_option):
     history = History(cluster)
     job = create_merge(cluster, ["sorted/2027-03-*"])
     cluster.run_job(job.replace(options=("--prepare",)))
-    assert check_merge(cluster, job, history.correct_file()) == ""
+    assert check_merge(cluster, job, history.correct_file(correction_option)) == ""
 
 
-def test_withdrawal_after_the_seal_is_reported_by_the_merge(cluster):
+@both_corrections
+def test_withdrawal_after_the_seal_is_reported_by_the_merge(cluster, correction_option):
     history = History(cluster)
-    history.dataset.run_sync(*REBUILD)
+    history.dataset.run_sync(*correction_option)
     cluster.workers[0].terminate()
     gate = cluster.create_gate()
     [worker] = cluster.start(1, faults=gate.make_rule("reduce.start"))
