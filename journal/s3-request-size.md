@@ -60,3 +60,16 @@ Cloudflare R2 refuses to complete an upload whose parts differ in size, so a job
 - A 15 s stall timeout suited 7 MB parts. With whole windows it abandoned uploads that an
   overloaded store would have finished, so uploads now wait 60 s.
 - The first floor used 32 MiB objects and gave 72 MB/s for PUT. That flattered us; it now uses 64 MiB.
+
+## What a raw job makes MinIO do
+
+20 GB on 32 Zen 3 vCPUs, one run with a worker killed: 9.6 s, of which reduces take 5.3 and the read-back 1.5. MinIO
+takes 8.6 CPU s/GB and rangesort 4.1, and 27 cores are busy. The uploads alone cost it 6.1.
+
+In a profile on the Xeon, MD5 is about half of MinIO's time outside the kernel. Copies and its bitrot hash are most
+of the rest, and our CRC32 is under 2%. Payloads are already unsigned, and a range is one PUT. MinIO computes MD5 for the
+ETag unless its operator passes `--no-compat`; we know of no header that avoids it without encryption. So no change
+of the requests was made, and the target of 7.8 s is missed.
+
+Not built: hashing a GET as it arrives, for an estimated 0.2 CPU s/GB. A repeated or hedged request writes the buffer
+again, and a reply's version is checked only at its end.

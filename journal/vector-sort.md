@@ -92,3 +92,42 @@ On Zen 3 both stages take 128 ns per record, three times the memory bound above.
 13 MB of entries do not fit in L2, and the map's gather is random. Sorting cached parts during the read and merging them would cost about
 as much (estimated 18 + 29 ns with AVX-512). Without AVX-512, a prefix of four words takes 65 instructions.
 The second hash pass of a map only finds a fault earlier than the commit would, and was kept for that.
+
+## AVX2 again
+
+The main job on 8 cores of the loaded Xeon, with AVX-512 masked: 4 GB, `perf`, CPU ms per GB, two jobs of each
+build. Inflation, which did not change, took 700 in both, and all functions 5,680 and 5,460.
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| Entries that agree in their two highest bits are compared as doubles: `vminpd` and `vmaxpd` instead of five instructions | Networks | 208 | 103 |
+| A key of up to 32 consecutive bytes: one vector finds the varying bits, and small groups need no sample | Prefixes and groups | 461 | 331 |
+| The same vector checks the order | Order check | 52 | 26 |
+| Ties are found four at a time, and one slice needs no table | Gathers | 235 | 227 |
+
+`bench/main_job.py` with that size and a worker killed, three alternating runs, CPU s/GB as median (worst):
+
+| | `depot-files` | `telemetry-files` | `message-files` |
+|---|---|---|---|
+| fdb44889 | 6.03 (6.10) | 7.21 (7.41) | 6.77 (6.79) |
+| With these changes | 5.75 (5.78) | 7.04 (7.11) | 6.74 (6.83) |
+
+Wall times on that machine moved by 4% in both directions. `sort` of 400 MB of 19 distributions, as three
+simultaneous pairs with equal output, took 0.92 to 1.00 of the CPU time on workers of 256 MiB, and 0.95 to 1.01 on
+16 MiB. The worst pair had 1.04.
+
+On 32 Zen 3 vCPUs, the new build took 5.03 and 5.13 CPU s/GB under `perf` without a fault, and 5.32 with one and
+without `perf`, in the first job of that machine. The old build was not run there, and **the target of 4.6 is missed**.
+In ms per GB: output frames with their verification about 1,300, kernel 580, inflation 660, run codec 640, gathers
+400, prefixes and groups 355, quicksort 250, hashes 300.
+
+| Failed | Result |
+|---|---|
+| Merge batches of 32 or 128 records for each slice, instead of 64 | The searches take 140, 65 and 38; the gathers 330, 400 and 400. |
+| Prefetching 32, 96 or 128 entries ahead | Equal, or 40 more in the groups |
+| Ordinary stores for a decoded window, and no prefetch in its gather | 170 more |
+| Inflating 64, 128 or 512 KiB at once | 65 more, 25 more, 15 less |
+| Prefetching in a group's prefix loop; a second line in the first level's | Under 1 ns for each record, on the Xeon |
+
+The gathers take 20 ns for each record and pass on Zen 3, and 11 on the Xeon with the same instructions, so memory
+decides. The only single step of the required size is libzstd's decoding of our frames, at about 480, which is a guarantee.

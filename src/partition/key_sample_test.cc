@@ -66,6 +66,19 @@ TEST(KeySampleTest, PredictsBoundariesBetweenValuesOfUpToAQuarterRange) {
   }
 }
 
+TEST(KeySampleTest, MarksTheCutsBetweenTheWindowsOfARange) {
+  proto::JobRecord job = make_job({100'000});
+  ASSERT_TRUE(add_plan(job, {{16 * kMiB, 1}}).ok());
+  job.mutable_plan()->set_range_count(2);
+  job.mutable_plan()->set_partitions_per_range(3);
+  partition::KeySample sample(job, make_layout(), 1);
+  for (char value = 0; value < 120; ++value) sample.add_keys(std::string(kKeySize, value));
+  const proto::Partitioning partitioning = sample.choose_partitioning();
+  EXPECT_EQ(partitioning.cuts_size(), 5);
+  EXPECT_TRUE(
+      std::ranges::equal(partitioning.is_inner_cut(), std::array{true, true, false, true, true}));
+}
+
 TEST(KeySampleTest, IgnoresKeysOfTheWrongSize) {
   proto::JobRecord job = make_job({100'000});
   const sort::RecordLayout layout = make_layout();
