@@ -118,7 +118,8 @@ struct Totals {
 
 void write_runs(const Dataset& dataset, std::vector<sort::Cut> hints, const std::string& directory,
                 Holder& holder, Totals& totals) {
-  const auto plan = std::make_shared<run::RunPlan>(dataset.layout, 1, std::move(hints));
+  const auto plan =
+      std::make_shared<run::RunPlan>(run::RunPlan{dataset.layout, 1, std::move(hints)});
   for (size_t index = 1; index <= plan->partition_cuts.size(); ++index) {
     plan->is_inner_cut.push_back(index % kWindowsPerRange != 0);
   }
