@@ -129,21 +129,26 @@ class Job(contextlib.ExitStack):
         host.destroy(self._case.is_silent)
 
     def _keep_replacing_host(self, host: Host, seed: str, reference_seconds: float) -> None:
-        """A host is replaced when it is lost, not when it is drained."""
+        """As in an autoscaling group, the replacement starts with any notice."""
         assert self._case.lifetime is not None
-        generator, notice_seconds = random.Random(seed), self._case.notice * reference_seconds
-        while True:
-            lifetime_seconds = generator.expovariate(1 / (self._case.lifetime * reference_seconds))
-            if self._has_ended.wait(max(lifetime_seconds - notice_seconds, 0)):
-                return
-            end_time = time.monotonic() + min(notice_seconds, lifetime_seconds)
-            while time.monotonic() < end_time and not self._query_coordinator(
-                    "drain", host.find_worker_id()):
-                time.sleep(0.1)
-            if self._has_ended.wait(max(end_time - time.monotonic(), 0)):
-                return
+        generator = random.Random(seed)
+        with ThreadPoolExecutor(self._options.hosts) as pool:
+            losses = []
+            while not self._has_ended.wait(
+                    generator.expovariate(1 / (self._case.lifetime * reference_seconds))):
+                losses.append(pool.submit(self._preempt_host, host,
+                                          self._case.notice * reference_seconds))
+                host = self._add_host()
+        for loss in losses:
+            loss.result()
+
+    def _preempt_host(self, host: Host, notice_seconds: float) -> None:
+        end_time = time.monotonic() + notice_seconds
+        while time.monotonic() < end_time and not self._query_coordinator(
+                "drain", host.find_worker_id()):
+            time.sleep(0.1)
+        if not self._has_ended.wait(max(end_time - time.monotonic(), 0)):
             self._destroy_host(host)
-            host = self._add_host()
 
     def _wait_for_reduces(self, fraction: float) -> None:
         def has_progressed() -> bool:
@@ -163,7 +168,7 @@ class Job(contextlib.ExitStack):
         self._job_id = self._query_coordinator(
             "submit", "--detach", "--input", f"s3://scans/{case.input_name}/", "--output",
             self._output_url, "--key", "0:10", "--record-size", RECORD_SIZE, "--ranges",
-            41 * self._options.hosts,
+            self._options.ranges,
             *(["--run-storage", "s3://scans/runs"] if case.has_run_storage else []))["job_id"]
         with ThreadPoolExecutor(host_count) as pool:
             replacements = [pool.submit(self._keep_replacing_host, host, f"{seed}-{index}",
@@ -211,6 +216,7 @@ def main() -> None:
     add("--case", choices=CASES, action="append", help="default: all")
     add("--hosts", type=int, default=16)
     add("--size-mb", type=int, default=320, help="of the input")
+    add("--ranges", type=int, default=656)
     add("--rounds", type=int, default=3)
     add("--seed", default="0", help="of the lifetimes")
     add("--timeout", type=int, default=600, metavar="SECONDS", help="of each job")

@@ -167,10 +167,14 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   if (!options.run_storage_url.empty()) {
     RS_ASSIGN_OR_RETURN(*request.mutable_run_storage_url(),
                         resolve_url_option("--run-storage", options.run_storage_url));
-    if (request.run_storage_url() == request.output_url() ||
-        storage::is_below_url(request.run_storage_url(), request.output_url())) {
-      return make_error(kInvalid, "--run-storage={} must be outside --output={}",
-                        request.run_storage_url(), request.output_url());
+    const auto contains_runs = [&](const std::string& url) {
+      return url == request.run_storage_url() ||
+             storage::is_below_url(request.run_storage_url(), url);
+    };
+    if (contains_runs(request.output_url()) ||
+        std::ranges::any_of(request.input_urls(), contains_runs)) {
+      return make_error(kInvalid, "--run-storage={} must be outside --input and --output",
+                        request.run_storage_url());
     }
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options, paths));

@@ -31,6 +31,7 @@
 #include "sort/record_format.h"
 #include "storage/extents.h"
 #include "storage/output_storage.h"
+#include "storage/run_directory.h"
 #include "storage/url.h"
 #include "text/line_text.h"
 #include "text/record_defect.h"
@@ -294,6 +295,12 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
                       get_message(status));
   }
   RS_RETURN_IF_ERROR(check_dataset_output(submission.request));
+  if (!request.run_storage_url().empty() && !submission.published_job) {
+    if (const Status status = storage::check_run_storage(request.run_storage_url()); !status.ok()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "the coordinator cannot use --run-storage: {}", get_message(status));
+    }
+  }
   if (request.has_dataset() && submission.published_job) {
     if (!request.prepare()) RS_RETURN_IF_ERROR(commit_published_job(submission));
     return submission;

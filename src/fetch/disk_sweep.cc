@@ -40,6 +40,30 @@ DiskSweep::RequestHandle DiskSweep::add_request(Request request) {
   return {entry.get(), {this}};
 }
 
+// The load that has scheduled it has started the threads.
+void DiskSweep::add_prefetch(uint64_t seal_hash, uint32_t run_id) {
+  const MutexLock lock(&mutex_);
+  prefetches_.emplace_back(seal_hash, run_id);
+  work_added_.notify_one();
+}
+
+bool DiskSweep::can_prefetch() const {
+  return !prefetches_.empty() && 2 * prefetching_count_ < thread_count_;
+}
+
+// Releases the lock meanwhile.
+void DiskSweep::prefetch_run() {
+  const auto [seal_hash, run_id] = prefetches_.front();
+  prefetches_.pop_front();
+  ++prefetching_count_;
+  mutex_.unlock();
+  if (const auto reader = runs_.get_run_reader(seal_hash, run_id); reader.ok()) {
+    (*reader)->get_cached_file().prefetch_slices();
+  }
+  mutex_.lock();
+  --prefetching_count_;
+}
+
 void DiskSweep::remove_entry(Entry* entry) {
   const MutexLock lock(&mutex_);
   if (entry->is_loaded()) {
@@ -88,9 +112,14 @@ void DiskSweep::load_ranges(const std::stop_token& stop_token) {
     Range range;
     {
       const MutexLock lock(&mutex_);
-      work_added_.wait(mutex_, stop_token,
-                       [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return has_work(); });
+      work_added_.wait(mutex_, stop_token, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        return has_work() || can_prefetch();
+      });
       if (stop_token.stop_requested()) return;
+      if (!has_work()) {
+        prefetch_run();
+        continue;
+      }
       if (pass_.empty()) start_pass();
       entry = pass_.front()->self;
       range = entry->request.ranges[entry->taken_count++];

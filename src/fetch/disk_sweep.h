@@ -55,10 +55,14 @@ class DiskSweep {
 
   // Requires: `request.ranges` is not empty.
   RequestHandle add_request(Request request);
+  // Calls CachedFile::prefetch_slices of the run, once no request waits for a thread.
+  void add_prefetch(uint64_t seal_hash, uint32_t run_id);
 
  private:
   void remove_entry(Entry* entry);
   void load_ranges(const std::stop_token& stop_token);
+  bool can_prefetch() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void prefetch_run() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool has_work() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_pass() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void join_reads() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -72,6 +76,8 @@ class DiskSweep {
   // Both have the requests with a range that no thread has taken.
   std::deque<Entry*> pass_ ABSL_GUARDED_BY(mutex_);
   std::deque<Entry*> next_pass_ ABSL_GUARDED_BY(mutex_);
+  std::deque<std::pair<uint64_t, uint32_t>> prefetches_ ABSL_GUARDED_BY(mutex_);
+  size_t prefetching_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the threads.
   size_t loaded_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the requests that still have a handle.
   std::vector<std::jthread> threads_ ABSL_GUARDED_BY(mutex_);  // Started by the first request.
 };

@@ -295,7 +295,11 @@ void FetchResponse::consume_bytes(uint64_t size_bytes) {
     if (consumed_bytes_ < slice_bytes) break;
     consumed_bytes_ -= slice_bytes;
     if (const auto reader = slice->reader.lock()) {
-      reader->get_cached_file().release_range(slice->released_range);
+      run::CachedFile& file = reader->get_cached_file();
+      file.release_range(slice->released_range);
+      if (file.needs_prefetch(slice->released_range.end_offset)) {
+        sweep_.add_prefetch(request_.seal_hash(), slice->header.run_id);
+      }
     }
   }
   slices_.erase(slices_.begin(), slice);

@@ -74,12 +74,16 @@ uint64_t hash_request(const JobRequest& request, uint64_t input_urls_hash) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), input_urls_hash);
 }
 
-void apply_request_change(const RequestChange& change, JobRecord& job) {
-  if (const std::string& url = job.request().run_storage_url();
-      !url.empty() && url != change.request().run_storage_url() &&
-      std::ranges::count(job.former_run_storage_urls(), url) == 0) {
+void retire_run_storage(JobRecord& job) {
+  const std::string& url = job.request().run_storage_url();
+  if (!url.empty() && std::ranges::count(job.former_run_storage_urls(), url) == 0) {
     job.add_former_run_storage_urls(url);
   }
+}
+
+void apply_request_change(const RequestChange& change, JobRecord& job) {
+  if (job.request().run_storage_url() != change.request().run_storage_url())
+    retire_run_storage(job);
   *job.mutable_request() = change.request();
   job.set_request_tag(change.request_tag());
   job.set_deadline_unix_ms(change.deadline_unix_ms());
@@ -318,6 +322,7 @@ void release_job(JobRecord& job) {
   job.clear_late_file_details();
   job.clear_splits();
   job.clear_mapped_splits();
+  if (!job.run_objects().empty()) retire_run_storage(job);
   job.clear_run_objects();
   job.clear_partitioning();
   clear_ranges(job);

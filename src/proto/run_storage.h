@@ -29,7 +29,7 @@ inline std::vector<std::string> list_run_directory_urls(const JobRecord& job) {
   std::vector<std::string> urls;
   if (has_run_storage(job)) urls.push_back(get_run_directory_url(job));
   for (const std::string& url : job.former_run_storage_urls()) {
-    urls.push_back(make_run_directory_url(url, job));
+    if (url != job.request().run_storage_url()) urls.push_back(make_run_directory_url(url, job));
   }
   return urls;
 }

@@ -16,6 +16,9 @@ namespace {
 constexpr size_t kMaxIntervalCount = 64;
 // Reaches the largest read in four steps from one page.
 constexpr uint64_t kReadAheadGrowthFactor = 4;
+// Of what has been read in sequence, and so of what the loss of this holder can waste.
+constexpr uint64_t kPrefetchDivisor = 4;
+constexpr uint64_t kMinPrefetchBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -108,7 +111,8 @@ void CachedFile::read_ahead(FileRange range, uint64_t min_offset, uint64_t min_e
   IntervalSet& intervals = history.intervals;
   FileRange wide = align_range(range, ReadCache::kMaxReadBytes);
   if (!cache_->has_spare_capacity()) {
-    const uint64_t read_bytes = choose_read_ahead_bytes(intervals, range.begin_offset);
+    uint64_t read_bytes = choose_read_ahead_bytes(intervals, range.begin_offset);
+    if (read_remote_range_) read_bytes = std::min(kMinPrefetchBytes, cache_->get_read_bytes());
     wide = {range.begin_offset - std::min(range.begin_offset, read_bytes / 2),
             range.end_offset + read_bytes};
   }
@@ -123,7 +127,41 @@ void CachedFile::read_ahead(FileRange range, uint64_t min_offset, uint64_t min_e
 
 void CachedFile::load_slice(FileRange slice, uint64_t end_offset) {
   const MutexLock lock(&slice_reads_.mutex);
-  if (!is_cached(slice)) read_ahead(slice, 0, end_offset, slice_reads_);
+  if (is_cached(slice)) return;
+  read_ahead(slice, 0, end_offset, slice_reads_);
+  if (read_remote_range_) schedule_prefetch();
+}
+
+// The cache holds up to two such reads that are not served yet.
+uint64_t CachedFile::choose_prefetch_bytes() const {
+  const IntervalSet& intervals = slice_reads_.intervals;
+  if (intervals.empty() || intervals.rbegin()->upper() >= size_bytes_) return 0;
+  return std::min(std::max(length(*intervals.rbegin()) / kPrefetchDivisor, kMinPrefetchBytes),
+                  cache_->get_read_bytes(2 * intervals.iterative_size()));
+}
+
+void CachedFile::schedule_prefetch() {
+  const uint64_t size_bytes = choose_prefetch_bytes();
+  if (size_bytes == 0) return;
+  const uint64_t end_offset = slice_reads_.intervals.rbegin()->upper();
+  prefetch_offset_ = end_offset - std::min(end_offset, size_bytes);
+}
+
+bool CachedFile::needs_prefetch(uint64_t served_offset) {
+  uint64_t offset = prefetch_offset_;
+  return served_offset >= offset && prefetch_offset_.compare_exchange_strong(offset, UINT64_MAX);
+}
+
+void CachedFile::prefetch_slices() {
+  const MutexLock lock(&slice_reads_.mutex);
+  const uint64_t size_bytes = choose_prefetch_bytes();
+  // A load has been faster.
+  if (size_bytes == 0 || prefetch_offset_ != UINT64_MAX) return;
+  const uint64_t offset = slice_reads_.intervals.rbegin()->upper();
+  const FileRange loaded = read_disk({offset, offset + size_bytes});
+  if (loaded.get_size_bytes() == 0) return;
+  slice_reads_.intervals += Interval(offset, loaded.end_offset);
+  schedule_prefetch();
 }
 
 void CachedFile::load_index_range(FileRange range, uint64_t index_offset) {

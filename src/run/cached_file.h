@@ -57,6 +57,12 @@ class CachedFile {
   // Lets the cache evict a range that has been served.
   void release_range(FileRange range);
 
+  // A store answers too slowly for readers to wait at the end of each read. Returns true once after
+  // each load that slices up to `served_offset` have come near the end of. Call prefetch_slices
+  // then, on any thread. Never waits.
+  bool needs_prefetch(uint64_t served_offset);
+  void prefetch_slices();
+
  private:
   using Interval = boost::icl::right_open_interval<uint64_t>;
   using IntervalSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
@@ -72,6 +78,9 @@ class CachedFile {
   void read_ahead(FileRange range, uint64_t min_offset, uint64_t min_end_offset,
                   ReadHistory& history) ABSL_EXCLUSIVE_LOCKS_REQUIRED(history.mutex);
 
+  uint64_t choose_prefetch_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(slice_reads_.mutex);
+  void schedule_prefetch() ABSL_EXCLUSIVE_LOCKS_REQUIRED(slice_reads_.mutex);
+
   const std::string path_;
   const int descriptor_;
   const RangeReader read_remote_range_;  // Empty for a local file.
@@ -79,6 +88,7 @@ class CachedFile {
   ReadCache* const cache_;
   const uint64_t file_id_;
   std::atomic<bool> uses_read_cache_ = false;
+  std::atomic<uint64_t> prefetch_offset_ = UINT64_MAX;  // See needs_prefetch.
   ReadHistory slice_reads_;
   ReadHistory index_reads_;
 };

@@ -155,7 +155,7 @@ Result<std::unique_ptr<RunReader>> RunReader::open(const RemoteFile& file,
       new RunReader(file, std::move(plan), identity, cache, read_cache));
   // One request then returns the footer and most annotations, and the indexes of a small run.
   reader->cached_file_.load_range(
-      {file.size_bytes - std::min(file.size_bytes, 2 * ReadCache::kPageBytes), file.size_bytes});
+      {file.size_bytes - std::min(file.size_bytes, 3 * ReadCache::kPageBytes), file.size_bytes});
   RS_RETURN_IF_ERROR(reader->read_footer());
   return reader;
 }

@@ -179,6 +179,8 @@ std::optional<OutputResult> Context::poll_output_operation(
     if (job.has_commit_decided()) operation.job.set_commit_decided(job.commit_decided());
     *operation.job.mutable_request() = job.request();
     *operation.job.mutable_former_run_storage_urls() = job.former_run_storage_urls();
+    // No client waits for a run storage without known objects. The delayed cleanup looks there.
+    if (!job.cleaned_up()) operation.job.mutable_request()->clear_run_storage_url();
     *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();
   }
   if (kind == OutputOperation::Kind::kPrepare && job.has_commit_decided()) {

@@ -12,6 +12,14 @@
 
 namespace rangesort::storage {
 
+Status check_run_storage(const std::string& url) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
+  const Status status = is_s3_url(url) ? storage->list_keys({join_url(url, "_runs-"), true, 1},
+                                                            [](const FileInfo&) { return false; })
+                                       : storage->prepare_directory(url);
+  return absl::IsInvalidArgument(status) || absl::IsPermissionDenied(status) ? status : Status();
+}
+
 Status create_run_directory(const std::string& url) {
   if (is_s3_url(url)) return {};
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));

@@ -7,6 +7,9 @@
 
 namespace rangesort::storage {
 
+// Returns an error that only an operator can end, such as an absent bucket or a denied access.
+Status check_run_storage(const std::string& url);
+
 // On POSIX, creates the directory and its parents. Only its owner can enter it.
 Status create_run_directory(const std::string& url);
 

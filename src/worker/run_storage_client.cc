@@ -34,8 +34,7 @@ void RunStorageClient::add_request(const proto::RunStorageRequest& request, cons
   if (request.attached_runs().empty()) return;
   post_work(attachment_thread_, [=, this] {
     run_in_parallel(shared->attached_runs_size(), kStorageConcurrency, [&](size_t index, size_t) {
-      attach_run(shared->run_set_id(), shared->attached_runs(static_cast<int>(index)), plan,
-                 stop_token);
+      attach_run(shared->run_set_id(), shared->attached_runs(static_cast<int>(index)), stop_token);
       return Status();
     }).IgnoreError();
   });
@@ -68,10 +67,9 @@ void RunStorageClient::upload_run(const proto::RunStorageRequest& request, uint6
 }
 
 void RunStorageClient::attach_run(uint64_t run_set_id, const proto::StoredRun& run,
-                                  const Plan& plan, const std::stop_token& stop_token) {
+                                  const std::stop_token& stop_token) {
   if (stop_token.stop_requested()) return;
-  Status status = runs_.check_object(run, plan);
-  if (status.ok()) status = runs_.attach_run(run_set_id, run);
+  const Status status = runs_.open_object(run_set_id, run);
   if (stop_token.stop_requested()) return;
   send_report_(create_read_report(run_set_id, run, status));
 }

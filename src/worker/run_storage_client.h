@@ -29,7 +29,7 @@ class RunStorageClient {
  private:
   void upload_run(const proto::RunStorageRequest& request, uint64_t run_name, const Plan& plan,
                   const std::stop_token& stop_token);
-  void attach_run(uint64_t run_set_id, const proto::StoredRun& run, const Plan& plan,
+  void attach_run(uint64_t run_set_id, const proto::StoredRun& run,
                   const std::stop_token& stop_token);
 
   RunStore& runs_;

@@ -24,6 +24,10 @@ run::RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_
   return {run::RunIndexCache::Kind::kPackedKeyIndex, run_set_id, run_name, 0};
 }
 
+Status make_inactive_error(uint64_t run_set_id) {
+  return make_error(StatusCode::kCancelled, "run_set_id={:016x} is no longer active", run_set_id);
+}
+
 bool is_transient_error(const Status& error) {
   return absl::IsUnavailable(error) || is_timeout_error(error);
 }
@@ -173,11 +177,6 @@ Result<std::unique_ptr<run::RunReader>> RunStore::open_reader(
                               read_cache_);
 }
 
-Status RunStore::check_object(const proto::StoredRun& run,
-                              const std::shared_ptr<const run::RunPlan>& plan) {
-  return open_reader(run.object().url(), &run, plan, {run.name()}).status();
-}
-
 Result<std::unique_ptr<run::RunReader>> RunStore::open_copy(
     uint64_t run_set_id, uint64_t run_name, const std::shared_ptr<const run::RunPlan>& plan) {
   std::string path;
@@ -208,12 +207,40 @@ Status RunStore::attach_run(uint64_t run_set_id, const proto::StoredRun& run) {
   return add_copy(run_set_id, run.name(), {.attached = std::make_shared<proto::StoredRun>(run)});
 }
 
+Status RunStore::open_object(uint64_t run_set_id, const proto::StoredRun& run) {
+  ActiveSet set;
+  {
+    const MutexLock lock(&mutex_);
+    if (!is_active(run_set_id)) return make_inactive_error(run_set_id);
+    set = active_;
+  }
+  const std::span<const uint64_t> names =
+      set.ranks ? set.ranks->names : std::span<const uint64_t>();
+  const uint32_t run_id = std::ranges::find(names, run.name()) - names.begin();
+  RS_ASSIGN_OR_RETURN(std::unique_ptr<run::RunReader> reader,
+                      open_reader(run.object().url(), &run, set.plan, {run.name(), run_id}));
+  reader->discard_annotation();
+  RS_RETURN_IF_ERROR(reader->load_cut_index());
+  RS_RETURN_IF_ERROR(attach_run(run_set_id, run));
+  if (run_id < names.size()) try_keep_open(set, std::move(reader));
+  return {};
+}
+
+bool RunStore::try_keep_open(const ActiveSet& set,
+                             const std::shared_ptr<const run::RunReader>& reader) {
+  const uint64_t name = reader->get_summary().name;
+  const MutexLock lock(&mutex_);
+  const Copy* copy = find_copy(set.run_set_id, name);
+  return set.plan == active_.plan && set.ranks == active_.ranks && copy != nullptr &&
+         copy->get_path() == reader->get_path() &&
+         (copy->attached || open_readers_.size() < options_.max_open_run_count) &&
+         open_readers_.emplace(name, reader).second;
+}
+
 Status RunStore::add_copy(uint64_t run_set_id, uint64_t run_name, Copy copy) {
   RemovedRuns replaced;
   const MutexLock lock(&mutex_);
-  if (!is_active(run_set_id)) {
-    return make_error(StatusCode::kCancelled, "run_set_id={:016x} is no longer active", run_set_id);
-  }
+  if (!is_active(run_set_id)) return make_inactive_error(run_set_id);
   StoredSet& set = sets_.at(run_set_id);
   set.last_use_time = get_time();
   extract_run(run_set_id, run_name, replaced);
@@ -311,12 +338,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet
   bool is_kept_open = false;
   if (reader.ok()) {
     if (attached == nullptr) disable_read_ahead((*reader)->get_file_descriptor());
-    const MutexLock lock(&mutex_);
-    const Copy* copy = find_copy(set.run_set_id, identity.name);
-    is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && copy != nullptr &&
-                   copy->get_path() == path &&
-                   (attached != nullptr || open_readers_.size() < options_.max_open_run_count) &&
-                   open_readers_.emplace(identity.name, *reader).second;
+    is_kept_open = try_keep_open(set, *reader);
   } else {
     if (is_transient_error(reader.status())) {
       reader = change_error_code(reader.status(), StatusCode::kUnavailable);

@@ -96,13 +96,12 @@ class RunStore final : public fetch::RunSource {
   Result<std::unique_ptr<run::RunReader>> open_copy(
       uint64_t run_set_id, uint64_t run_name, const std::shared_ptr<const run::RunPlan>& plan);
 
-  // Reads the footer of run.object.
-  Status check_object(const proto::StoredRun& run, const std::shared_ptr<const run::RunPlan>& plan);
-
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
   Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);
   // Likewise, for a run that is read from run.object.
   Status attach_run(uint64_t run_set_id, const proto::StoredRun& run);
+  // As attach_run, if the object opens. It stays open, so that no fetch waits for that.
+  Status open_object(uint64_t run_set_id, const proto::StoredRun& run);
 
   // Returns the key index that add_run kept in memory, if it is still there.
   std::optional<run::KeyIndexReader> find_key_index(uint64_t seal_hash, uint32_t run_id) const;
@@ -151,6 +150,7 @@ class RunStore final : public fetch::RunSource {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Status add_copy(uint64_t run_set_id, uint64_t run_name, Copy copy);
+  bool try_keep_open(const ActiveSet& set, const std::shared_ptr<const run::RunReader>& reader);
   // `attached` is null for a file in scratch.
   Result<std::unique_ptr<run::RunReader>> open_reader(
       const std::string& path, const proto::StoredRun* attached,

@@ -178,7 +178,11 @@ Status WorkerService::create_components() {
   const MemoryLayout& layout = memory_layout_;
   const fetch::FetchLimits limits(layout.serving_bytes, net::raise_open_file_limit());
   const auto get_read_cache_bytes = [this, limits] {
-    return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count(), excess_cut_bytes_);
+    // Each load of an attached run has a buffer. The allowance above --memory covers four.
+    const uint64_t buffer_bytes = (limits.get_sweep_thread_count(options_.thread_count) - 4) *
+                                  (has_run_storage_ ? run::ReadCache::kMaxReadBytes : 0);
+    return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count(),
+                                       excess_cut_bytes_ + buffer_bytes);
   };
   const auto borrow_arena_bytes = [this] {
     return arena_->lend_idle_memory(run::ReadCache::kMaxBorrowedBytes, kMinIdleDuration,
@@ -328,6 +332,7 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
     case Message::kRunLocations:
       return job_ ? job_->locations->apply_update(message.run_locations()) : absl::OkStatus();
     case Message::kTask:
+      if (!message.task().map().run_directory_url().empty()) has_run_storage_ = true;
       outbox_.add_running_attempt(message.task().attempt());
       executor_->start_task(std::move(*message.mutable_task()), run_set_, job_);
       break;
@@ -341,6 +346,7 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
       send_split_results(message.split_request());
       break;
     case Message::kRunStorageRequest:
+      has_run_storage_ = true;
       if (run_set_ && run_set_->get_id() == message.run_storage_request().run_set_id()) {
         run_storage_->add_request(message.run_storage_request(), plan_);
       }
@@ -413,6 +419,7 @@ Status WorkerService::apply_ranks(const proto::RunRanks& ranks) {
 
 void WorkerService::deactivate_run_set() {
   run_storage_->abort_requests();
+  has_run_storage_ = false;
   executor_->abort_maps();
   executor_->abort_reduces_and_queries();
   run_set_.reset();

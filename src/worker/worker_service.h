@@ -66,6 +66,7 @@ class WorkerService final : private SessionHandler {
   const std::string incarnation_;
   std::atomic<uint64_t> excess_cut_bytes_ = 0;  // Taken from the read cache.
   std::atomic<bool> requests_drain_ = false;
+  std::atomic<bool> has_run_storage_ = false;  // The active set may have attached runs.
   std::vector<net::Address> coordinator_addresses_;
   std::optional<net::Address> listen_address_;
   std::optional<net::Address> advertise_address_;

@@ -1,5 +1,7 @@
 """Runs in a store, for drains, frequent losses and small disks."""
 
+import itertools
+import random
 import time
 
 import pytest
@@ -10,10 +12,10 @@ from support.datasets import Dataset, check_sorted_content, make_scans
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
 from support.records import Job, create_job, make_records
-from support.text_records import GatedTextJob
+from support.s3_proxy import insert_s3_proxy, make_error_action
+from support.text_records import Field, GatedTextJob, TextJob, make_random_records
 from test_drain_of_stopped_jobs import drain_worker
 from test_scratch_disks import prepare_job
-from test_text_faults import create_csv_job
 
 SMALL_SCRATCH = ("--scratch-limit", "16KiB")
 
@@ -33,6 +35,15 @@ def create_gated_job(cluster):
     return GatedJob(cluster, first_occurrence=1, job=create_stored_job(cluster))
 
 
+def create_gated_text_job(cluster):
+    header, records, sorted_records, options = make_random_records(
+        random.Random(1), "csv", [Field("text"), Field("int", True)], 4 * 2**20)
+    cluster.storage.write_file("input/a.csv", header + b"".join(records))
+    return GatedTextJob(cluster, first_occurrence=1, job=TextJob(
+        cluster.storage, sorted_records, header,
+        options=(*options, "--ranges", RANGE_COUNT, *get_storage_option(cluster))))
+
+
 def list_objects(cluster, directory="runs"):
     return cluster.storage.list_files(directory)
 
@@ -49,6 +60,27 @@ def test_job_without_need_never_uses_run_storage(cluster):
     cluster.run_job(job)
     check_output(job)
     assert cluster.count_faults("run_storage.write") == 0
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_command_does_not_wait_for_the_cleanup_of_an_unused_run_storage(cluster, minio_server):
+    rule = insert_s3_proxy(cluster, minio_server).add_rule(
+        r"^GET \S*prefix=runs%2F_runs-\w", itertools.repeat(make_error_action(403, "AccessDenied")))
+    cluster.start(1)
+    assert cluster.run_job(create_stored_job(cluster, make_records(1000)))["cleaned_up"]
+    wait_until(lambda: rule.match_count > 0, "the delayed cleanup lists the run storage")
+
+
+@pytest.mark.all_storages
+def test_unusable_run_storage_is_refused(cluster, storage):
+    cluster.start_coordinator()
+    job = create_job(storage, make_records(1000))
+    storage.write_file("file", b"x")
+    unusable_url = "s3://absent-bucket/runs" if storage.name == "s3" else storage.get_url("file")
+    for url in (unusable_url, storage.get_url("input/runs"), storage.get_url("output")):
+        result = cluster.run_command("submit", *cluster.get_coordinator_option(),
+                                     *job.get_options(), "--run-storage", url, expected_status=2)
+        assert "--run-storage" in result.stderr
 
 
 @pytest.mark.all_storages
@@ -117,12 +149,7 @@ def test_frequent_losses_upload_all_runs(cluster):
 @pytest.mark.parametrize(("storage", "is_text"), [("posix", False), ("s3", False), ("posix", True)],
                          indirect=["storage"])
 def test_runs_that_exceed_scratch_survive_their_holder(cluster, is_text):
-    gated = create_gated_job(cluster)
-    if is_text:
-        cluster.storage.delete_directory("input")
-        job = create_csv_job(cluster.storage)
-        gated = GatedTextJob(cluster, first_occurrence=1,
-                             job=job.replace(options=(*job.options, *get_storage_option(cluster))))
+    gated = create_gated_text_job(cluster) if is_text else create_gated_job(cluster)
     workers = gated.add_workers(2, *SMALL_SCRATCH)
     gated.run_to_gate()
     holder = max(workers, key=lambda worker: cluster.get_worker_status(worker)["run_count"])

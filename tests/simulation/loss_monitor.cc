@@ -331,6 +331,15 @@ void LossMonitor::record_evicted_runs(uint64_t run_set_id) {
   for (Node node = 0; node < workers_.size(); ++node) record_run_losses(node, run_set_id);
 }
 
+void LossMonitor::record_spread_runs(const proto::JobRecord& job) {
+  const auto has_joined_since = [&](const auto& worker) {
+    return worker->get_session_start_ms() > job.submit_unix_ms();
+  };
+  world_.checker.check_condition(std::ranges::count_if(world_.workers, has_joined_since) >= 2,
+                                 "I6: runs were spread although the cluster has not grown");
+  for (Node node = 0; node < workers_.size(); ++node) record_run_losses(node, job.run_set_id());
+}
+
 void LossMonitor::record_run_losses(Node node, std::optional<uint64_t> only_run_set_id) {
   for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs) {
     if (only_run_set_id.value_or(run_set_id) != run_set_id) continue;

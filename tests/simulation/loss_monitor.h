@@ -42,6 +42,8 @@ class LossMonitor {
   void record_inherited_losses(uint64_t run_set_id);
   // A failed job loses its runs when another job needs their scratch.
   void record_evicted_runs(uint64_t run_set_id);
+  // Each run may move once, if several workers have joined since the submission.
+  void record_spread_runs(const proto::JobRecord& job);
 
   // Whether it is draining, or has been unreachable or stalled for the timeout.
   bool has_lost_runs(Node node) const { return workers_[node].has_lost_runs; }

@@ -215,6 +215,7 @@ void ModelWorker::open_session() {
     memory_.last_message_ms = world_.loop.get_time();
   }
   if (!has_session()) return;
+  session_start_ms_ = world_.loop.get_time();
   proto::WorkerMessage message;
   proto::Hello& hello = *message.mutable_hello();
   hello.set_worker_id(disk_.worker_id);

@@ -74,6 +74,7 @@ class ModelWorker {
   const ProcessPointer& get_process() const { return process_; }
   const std::string& get_incarnation() const { return memory_.incarnation; }
   bool has_session() const { return memory_.session && memory_.session->is_open; }
+  int64_t get_session_start_ms() const { return session_start_ms_; }  // Of its last one.
   bool is_large() const { return memory_bytes_ >= kLargeWorkerMemoryBytes; }
   Disk& get_disk() { return disk_; }
   Hardware& get_hardware() { return hardware_; }
@@ -161,6 +162,7 @@ class ModelWorker {
   Hardware hardware_;
   Disk disk_;
   Memory memory_;
+  int64_t session_start_ms_ = 0;
   ProcessPointer process_ = std::make_shared<Process>(Process{.is_alive = false});
 };
 

@@ -103,6 +103,18 @@ void stall_disks_in_last_query(World& world) {
   stall_all_disks(world, 100'000);
 }
 
+// The two holders alone would serve for over 30 s.
+void grow_cluster_in_reduce(World& world) {
+  const std::vector<ModelWorker*> workers = get_all_workers(world);
+  for (ModelWorker* worker : std::span(workers).subspan(2)) worker->kill_process(false);
+  for (Host& host : world.hosts) host.outbound_link.set_slowdown(4);
+  wait_for_event(world, "REDUCE_TASK");
+  for (ModelWorker* worker : workers) worker->start_process();
+  select_victim(world, 0);
+  select_victim(world, 1);
+  wait_for_event(world, "runs_spread");
+}
+
 void slow_disks_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   slow_all_disks(world, 20);
@@ -802,6 +814,14 @@ std::span<const Scenario> get_scenarios() {
        .max_seconds = 9,
        .max_verification_seconds = 2,
        .max_map_rerun_count = 0},
+      {.name = "growth",
+       .description = "2 workers with slow links become 16 as the reduces start",
+       .shape = make_shape(16, 96),
+       .inject_faults = grow_cluster_in_reduce,
+       .max_seconds = 50,
+       .max_verification_seconds = 2,
+       .max_map_rerun_count = 0,
+       .range_count = 640},
       {.name = "revocation-during-drain",
        .description = "The commit revokes a range while a drained worker's stream is mapped again",
        .shape = make_shape(16, 32),

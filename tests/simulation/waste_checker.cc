@@ -258,6 +258,9 @@ void WasteChecker::handle_record(const proto::LogRecord& record,
   for (const uint32_t index : record.revocation().range_indexes()) {
     ++job.tasks[{proto::REDUCE_TASK, index}].loss_count;
   }
+  if (record.event().type() == "runs_spread") {
+    world_.losses.record_spread_runs(*before);
+  }
   if (record.event().type() == "runs_evicted" && before->state() == proto::FAILED) {
     world_.losses.record_evicted_runs(before->run_set_id());
   }

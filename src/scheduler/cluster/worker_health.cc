@@ -92,12 +92,13 @@ void WorkerHealth::update_silence() {
     if (!worker.is_connected()) continue;
     const Record& record = records_[worker.index];
     const Duration silence = get_silence(worker.index);
-    late_count += now - record.last_late_time < kPolicy.max_suspicion_timeout || is_late(silence);
+    // Under frequent silent losses, most sessions are those of dead workers.
     if (record.availability_by_silence != Availability::kAvailable) continue;
+    late_count += now - record.last_late_time < kPolicy.max_suspicion_timeout || is_late(silence);
     ++available_count;
     silent_count += 2 * silence > get_suspicion_timeout();
   }
-  is_lateness_widespread_ = is_majority(late_count, workers_.get_connected_count());
+  is_lateness_widespread_ = is_majority(late_count, available_count);
   silence_timer_.set_widespread(is_majority(silent_count, available_count));
   const Duration suspicion_timeout = get_suspicion_timeout();
   const Duration loss_timeout =

@@ -31,8 +31,11 @@ bool LossForecast::expects_heavy_loss(const proto::JobRecord& job, const Cluster
       std::ranges::minmax_element(loss_times_, {}, [](const auto& entry) { return entry.second; });
   if (last->second - first->second < kMinLossInterval) return false;
   const double progress = std::max(compute_job_progress(job), kMinProgress);
-  return loss_times_.size() * (1 - progress) / progress >=
-         kHeavyLossFraction * cluster.workers.get_connected_count();
+  const size_t present_count =
+      std::ranges::count_if(cluster.workers.get_workers(), [&](const Worker& worker) {
+        return worker.is_connected() && !loss_times_.contains(worker.index);
+      });
+  return loss_times_.size() * (1 - progress) / progress >= kHeavyLossFraction * present_count;
 }
 
 }  // namespace rangesort::scheduler

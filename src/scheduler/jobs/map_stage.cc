@@ -34,7 +34,7 @@ MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failur
       runs_(job.context, job.cluster),
       catalog_(job, runs_),
       tasks_(job.context, job.cluster, catalog_.get_split_count(), create_policy()),
-      recovery_(job, runs_, catalog_, storage_, tasks_),
+      recovery_(job, runs_, catalog_, storage_, spreader_, tasks_),
       task_states_(catalog_.get_split_count()),
       context_message_(create_context_message(job.job, /*requests_inventory=*/true)) {
   if (proto::is_sealed(job.job)) runs_.set_ranks(partition::rank_runs(job.job));
@@ -205,7 +205,7 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const bool is_repeated = !get_entry(index).stored_bytes_by_run.empty();
   const bool is_avoided =
       lacks_scratch || (is_repeated && has_late_probe(job_.context, worker)) ||
-      task.unreadable_host_indexes.contains(worker.host_index) ||
+      task.unreadable_host_indexes.contains(worker.host_index) || spreader_.is_source(worker) ||
       (get_entry(index).is_mapped && job_.cluster.health.is_host_degraded(worker.host_index));
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
@@ -278,6 +278,10 @@ void MapStage::handle_tick() {
   }
   check_arena_sizes();
   storage_.handle_tick();
+  for (const RunName name : spreader_.select_runs()) {
+    storage_.move_run(name);
+    runs_.mark_changed(name);
+  }
   tasks_.handle_tick();
 }
 

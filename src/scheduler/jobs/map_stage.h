@@ -130,6 +130,7 @@ class MapStage final : public Stage {
   RunTable runs_;
   RunCatalog catalog_;
   RunStorage storage_{job_, runs_, catalog_};
+  RunSpreader spreader_{job_, runs_, catalog_};
   TaskSet tasks_;
   RunRecovery recovery_;
   std::vector<Task> task_states_;  // By split.

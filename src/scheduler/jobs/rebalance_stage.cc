@@ -213,9 +213,13 @@ void RebalanceStage::handle_tick() {
       }
     }
     const Availability availability = job_.cluster.health.get_health(group.holder).runs;
-    if (std::ranges::all_of(group.run_ids, [&](uint32_t run_id) {
-          return maps_.get_runs().get_availability(maps_.get_runs().get_name(run_id)) <
-                 availability;
+    // Run storage replaces a holder as soon as its heartbeat is late.
+    const bool is_late =
+        !job_.job.run_objects().empty() && job_.cluster.health.is_heartbeat_late(group.holder);
+    if (std::ranges::all_of(group.run_ids, [&, holder = group.holder](uint32_t run_id) {
+          return (is_late && find_holder(run_id) != holder) ||
+                 maps_.get_runs().get_availability(maps_.get_runs().get_name(run_id)) <
+                     availability;
         })) {
       replaceable_indexes.push_back(index);
     }

@@ -70,7 +70,7 @@ Need RunRecovery::compute_run_need(RunName name, bool is_running) {
     return is_running && !has_healthy_copy ? Need::kOptional : Need::kNone;
   }
   if (availability == Availability::kLost) return Need::kRequired;
-  if (!has_available_copy(name)) return Need::kRelocation;
+  if (!has_available_copy(name) || spreader_.must_move(name)) return Need::kRelocation;
   // A suspect holder may run only briefly, and reducers that yield their memory to reruns stop
   // reporting an unreachable one. So a running rerun continues until a holder has fully recovered.
   const auto has_recovered = [&](WorkerIndex holder) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "scheduler/jobs/run_catalog.h"
+#include "scheduler/jobs/run_spreader.h"
 #include "scheduler/jobs/run_storage.h"
 #include "scheduler/jobs/split_segments.h"
 #include "scheduler/tasks/task_set.h"
@@ -17,8 +18,8 @@
 namespace rangesort::scheduler {
 
 // Decides which runs need a new copy, and which maps make it. A copy is required if a run has only
-// lost ones. It is a relocation if the holder drains or is slow, and optional if the run's one copy
-// is at risk. RunStorage may make the copy instead.
+// lost ones. It is a relocation if the holder drains, is slow or has too many, and optional if the
+// run's one copy is at risk. RunStorage may make the copy instead.
 //
 // While runs of a split with run starts need copies, each segment of it is a task, with an index
 // after those of the splits. A segment that fails, for whatever reason, is no evidence about the
@@ -42,8 +43,13 @@ class RunRecovery {
 
   // The arguments must outlive this object. `maps` has a task for each split of `catalog`.
   RunRecovery(ExecutionContext& job, const RunTable& runs, const RunCatalog& catalog,
-              const RunStorage& storage, TaskSet& maps)
-      : job_(job), runs_(runs), catalog_(catalog), storage_(storage), maps_(maps) {}
+              const RunStorage& storage, const RunSpreader& spreader, TaskSet& maps)
+      : job_(job),
+        runs_(runs),
+        catalog_(catalog),
+        storage_(storage),
+        spreader_(spreader),
+        maps_(maps) {}
 
   // Returns true if the job has entered or left the commit, which changes the need of every run.
   bool follow_phase();
@@ -88,6 +94,7 @@ class RunRecovery {
   const RunTable& runs_;
   const RunCatalog& catalog_;
   const RunStorage& storage_;
+  const RunSpreader& spreader_;
   TaskSet& maps_;
   bool are_runs_required_ = job_.job.phase() != proto::COMMIT;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.

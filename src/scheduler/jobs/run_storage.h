@@ -38,8 +38,10 @@ class RunStorage {
 
   // Call when the run's copies or holders have changed.
   void update_run(RunName name);
-  // Attaches the run on another worker although its holder is healthy. Requires: it has an object.
-  void move_run(RunName name) { attachments_[name].is_move = true; }
+  // Attaches the run on another worker although its holder is healthy, if it has an object.
+  void move_run(RunName name) {
+    if (has_object(name)) attachments_[name].is_move = true;
+  }
   void handle_worker_changed(const Worker& worker);
   // Returns true if the worker has lost the run.
   bool handle_report(const Worker& worker, const proto::RunStorageReport& report);
