@@ -69,6 +69,7 @@ std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
 Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& job,
                                                       uint64_t slot_bytes) {
   std::vector<ExternalRun> runs = list_external_runs(job);
+  if (runs.empty()) return runs;
   const proto::JobRequest& request = job.request();
   const auto get_stream_bytes = [&](const ExternalRun& run) {
     return get_min_stream_bytes(run.size_bytes, request.record_size(), run.max_row_bytes);

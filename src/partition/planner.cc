@@ -511,7 +511,7 @@ Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::Reco
                                    const std::vector<WorkerCapacity>& workers,
                                    bool force_map_merge) {
   proto::PlanChange change;
-  if (job.splits().empty() && sum_unplanned_bytes(job) == 0) {
+  if (job.splits().empty() && job.input_bytes() == 0 && sum_unplanned_bytes(job) == 0) {
     change.mutable_plan();
     return change;
   }

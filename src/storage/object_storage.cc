@@ -124,7 +124,7 @@ Status ObjectStorage::delete_staging(const std::string& staging_url,
 }
 
 Status ObjectStorage::delete_known_staging(const std::string& staging_url,
-                                           std::vector<std::string> urls,
+                                           const std::vector<std::string>& known_urls,
                                            const UrlPredicate& is_retained) {
   RS_RETURN_IF_ERROR(start_deletion(staging_url));
   constexpr std::array<std::string_view, 2> kPrefixes = {kManifestMarkerPrefix, "_"};
@@ -135,6 +135,7 @@ Status ObjectStorage::delete_known_staging(const std::string& staging_url,
       return true;
     });
   }));
+  std::vector<std::string> urls = known_urls;
   for (auto& listed : listed_urls) std::ranges::move(listed, std::back_inserter(urls));
   std::ranges::sort(urls);
   urls.erase(std::unique(urls.begin(), urls.end()), urls.end());

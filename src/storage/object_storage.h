@@ -23,7 +23,8 @@ class ObjectStorage : public OutputStorage {
   Status publish(const PublishRequest& request) override;
   Status sync_output(const std::string& output_url) override;
   Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
-  Status delete_known_staging(const std::string& staging_url, std::vector<std::string> urls,
+  Status delete_known_staging(const std::string& staging_url,
+                              const std::vector<std::string>& known_urls,
                               const UrlPredicate& is_retained) override;
 
   // Returns whether the bucket of `url` is known to be a versioned one of MinIO, which lists no key

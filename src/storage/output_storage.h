@@ -95,9 +95,9 @@ class OutputStorage : public Storage {
   virtual Status delete_staging(const std::string& staging_url,
                                 const UrlPredicate& is_retained) = 0;
 
-  // As delete_staging, but it may consider only `urls` and the files that publish creates.
+  // As delete_staging, but it may consider only `known_urls` and the files that publish creates.
   virtual Status delete_known_staging(const std::string& staging_url,
-                                      std::vector<std::string> /*urls*/,
+                                      const std::vector<std::string>& /*known_urls*/,
                                       const UrlPredicate& is_retained) {
     return delete_staging(staging_url, is_retained);
   }

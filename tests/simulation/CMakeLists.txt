@@ -60,3 +60,6 @@ add_test(NAME projection/incompressible-runs-are-read-once
          COMMAND projection --measured calibration-capped-cache --stored-fraction 1)
 set_tests_properties(projection/incompressible-runs-are-read-once PROPERTIES
                      PASS_REGULAR_EXPRESSION "SUCCEEDED.*sweep_amplification\":1\\.[0-4]")
+# The scheduler defers its steps only from this many files.
+add_test(NAME projection/many-files
+         COMMAND projection --input-files 100000 --input-bytes 1e9 --hosts 4 --tick-ms 500)

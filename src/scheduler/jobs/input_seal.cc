@@ -116,6 +116,12 @@ void InputSeal::advance() {
   }
   input_.reset();
   is_accepted_ = false;
+  if (const auto duplicate_urls = std::exchange(deferred_duplicate_urls_, std::nullopt)) {
+    job_.context.record_long_step(job_.job);
+    if (std::exchange(listed_map_state_, std::nullopt) == get_map_state()) {
+      return confirm_input(*duplicate_urls);
+    }
+  }
   if (!listed_map_state_) listed_map_state_ = get_map_state();
   std::optional<OutputResult> result =
       job_.context.poll_output_operation(job_.job, OutputOperation::Kind::kListInput);
@@ -163,7 +169,12 @@ void InputSeal::handle_listing(OutputResult result) {
                          listing.sorted_urls, /*change_count=*/1);
   }
   listing = {};  // Lowers the peak memory of confirm_input.
-  if (maps_.get_input_failures().empty()) return confirm_input(result.duplicate_urls);
+  if (maps_.get_input_failures().empty()) {
+    if (!job_.context.is_deferring_steps()) return confirm_input(result.duplicate_urls);
+    listed_map_state_ = get_map_state();
+    deferred_duplicate_urls_ = std::move(result.duplicate_urls);
+    return;
+  }
   if (const std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
     return handle_bad_files(bad_files);
   }

@@ -46,6 +46,8 @@ class InputSeal {
   MapStage& maps_;
   // As get_map_state, when the listing in flight was requested.
   std::optional<std::pair<size_t, uint64_t>> listed_map_state_;
+  // Of a listing without a difference, whose confirm_input waits for the next step.
+  std::optional<Result<std::vector<std::string>>> deferred_duplicate_urls_;
   std::optional<proto::InputSet> input_;
   uint64_t retracted_count_ = 0;  // Records in input_ that the reducers omit.
   bool is_accepted_ = false;      // Of input_.

@@ -149,6 +149,8 @@ void JobExecution::advance_sealing() {
     if (runs.seal_hash != job.seal_hash() && runs.unit_count > 0) {
       job_.set_phase(proto::REBALANCE);
       rebalancing_.emplace(job_, *maps_, pending_seal_->plan(), runs);
+      job_.context.record_long_step(job);
+      if (job_.context.is_deferring_steps()) return;
     }
   }
   if (rebalancing_ && !rebalancing_->try_finish(*pending_seal_->mutable_ranges())) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -135,7 +137,7 @@ class MapStage final : public Stage {
   RunRecovery recovery_;
   std::vector<Task> task_states_;  // By split.
   std::shared_ptr<const proto::CoordinatorMessage> context_message_;
-  std::map<uint64_t, uint32_t> indexes_by_task_hash_;
+  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_task_hash_;
   InputFailures input_failures_;
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;

@@ -36,7 +36,8 @@ proto::CoordinatorMessage create_deletion(const proto::JobRecord& job,
   return message;
 }
 
-std::optional<uint32_t> find_index(const std::map<uint64_t, uint32_t>& indexes, uint64_t key) {
+std::optional<uint32_t> find_index(const absl::flat_hash_map<uint64_t, uint32_t>& indexes,
+                                   uint64_t key) {
   const auto match = indexes.find(key);
   return match == indexes.end() ? std::nullopt : std::optional(match->second);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -76,8 +78,8 @@ class RunCatalog {
   const proto::PinnedInputs inputs_;
   const Instant start_time_;
   std::vector<Entry> entries_;
-  std::map<uint64_t, uint32_t> indexes_by_split_id_;
-  std::map<RunName, uint32_t> indexes_by_run_;
+  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_split_id_;
+  absl::flat_hash_map<RunName, uint32_t> indexes_by_run_;
   // Of partial copies, also of some that `runs_` no longer has.
   std::map<std::pair<RunName, WorkerIndex>, std::string> min_keys_;
   std::set<uint32_t> changed_indexes_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -59,11 +62,11 @@ class RunTable {
 
   Context& context_;
   const Cluster& cluster_;
-  std::map<RunName, std::vector<WorkerIndex>> holders_;
+  absl::node_hash_map<RunName, std::vector<WorkerIndex>> holders_;
   std::map<WorkerIndex, std::set<RunName>> runs_by_holder_;
   std::set<RunName> changed_runs_;
   std::shared_ptr<const proto::CoordinatorMessage> ranks_message_;
-  std::map<RunName, uint32_t> run_ids_;
+  absl::flat_hash_map<RunName, uint32_t> run_ids_;
   std::set<uint32_t> unsent_run_ids_;
   std::set<WorkerIndex> subscribers_;
   std::set<WorkerIndex> new_subscribers_;
