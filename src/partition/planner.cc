@@ -160,10 +160,15 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
   const uint64_t preferred_slot_bytes = std::min(input_bytes / chunk_count + 1, kMaxSegmentBytes);
   const auto count_slots = [&](const WorkerCapacity& worker) {
     const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
+    uint64_t preferred_count = layout.arena_bytes / preferred_slot_bytes;
+    // The runs of a smaller input may stay cached, and then all threads matter more than sweeps.
+    if (preferred_slot_bytes > layout.slot_bytes + 1) {
+      preferred_count = std::min(preferred_count, max_reducer_count);
+    }
     const auto count = static_cast<uint32_t>(std::min<uint64_t>(
         layout.slot_count,
-        std::max<uint64_t>({std::min(layout.arena_bytes / preferred_slot_bytes, max_reducer_count),
-                            worker.thread_count / kMaxThreadsPerSlot, kMinSlotCount})));
+        std::max<uint64_t>(
+            {preferred_count, worker.thread_count / kMaxThreadsPerSlot, kMinSlotCount})));
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
