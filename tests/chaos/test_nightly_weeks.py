@@ -8,6 +8,7 @@ dataset_oracle.py predicts the dataset from the delivered files.
   needs a cause: the injected fault, or the other cluster's transaction.
 - A reader that runs throughout gets only whole versions.
 
+Odd seeds correct by retraction, and even ones by rebuilding.
 RANGESORT_NIGHTLY_TEST_SEEDS=FIRST-LAST replaces the seeds.
 """
 
@@ -21,7 +22,7 @@ import pytest
 
 from chaos.dataset_oracle import Contents, ContinuousReader, Model, VersionChecker
 from support.cluster import Cluster
-from support.datasets import Dataset
+from support.datasets import REBUILD, RETRACT, Dataset
 from support.process import wait_until
 from support.records import KEY
 
@@ -40,7 +41,7 @@ POINTS_BY_VICTIM = {"worker": WORKER_POINTS, "coordinator": WORKER_POINTS + COOR
 
 INPUT_EVENTS = ["late", "resent", "moved", "corrected", "replaced", "reverted", "bad", "repaired"]
 OPERATOR_EVENTS = ["withdrawn", "restored", "archived", "deleted", "expired", "vacuumed",
-                   "refused_withdrawal"]
+                   "withdrawn_without_neighbour"]
 FAULTS = ["worker_killed", "worker_paused", "coordinator_killed", "coordinator_paused",
           "client_killed", "client_paused", "coordinator_aborted"]
 NIGHT_KINDS = ["plain", "empty", "missed", "failed", "concurrent", "prepared", "copies",
@@ -57,9 +58,9 @@ def list_cases():
 class Writer:
     """A cluster whose processes can be blocked at each fault point, and its sync commands."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, correction_option):
         self.cluster = cluster
-        self.dataset = Dataset(cluster, *JOB_OPTIONS)
+        self.dataset = Dataset(cluster, *JOB_OPTIONS, *correction_option)
         self.gates = {point: cluster.create_gate() for point in set(POINTS_BY_VICTIM["client"])}
         for gate in self.gates.values():
             gate.open()
@@ -90,7 +91,9 @@ class Schedule:
 
     def __init__(self, clusters, seed):
         self.random = random.Random(seed)
-        self.writers = [Writer(cluster) for cluster in clusters]
+        self.has_source_columns = seed % 2 == 1
+        self.writers = [Writer(cluster, RETRACT if self.has_source_columns else REBUILD)
+                        for cluster in clusters]
         self.dataset = self.writers[0].dataset
         self.contents = Contents()
         self.model = Model()
@@ -151,13 +154,20 @@ class Schedule:
                    for file in model.list_files_of(content)))
 
     def list_removable_files(self):
-        """Returns the files whose records can be retracted by sorting the other files again."""
+        """Returns the files whose records can be retracted. Without source columns, that sorts the
+        other files again."""
         model = self.model
+
+        def can_change(day):
+            if self.has_source_columns:
+                return day not in model.expired_partitions
+            return model.can_rebuild(day)
+
         return [file for file, content in model.files.items()
                 if content in model.live and model.is_settled(content)
-                and all(model.can_rebuild(day) for day, _ in model.list_files_of(content))
+                and all(can_change(day) for day, _ in model.list_files_of(content))
                 and (content not in model.relocated
-                     or model.can_rebuild(self.checker.positions[content][0]))]
+                     or can_change(self.checker.positions[content][0]))]
 
     def apply_input_event(self, kind):
         """Returns False if no file is suitable."""
@@ -182,9 +192,9 @@ class Schedule:
             return True
         # A correction that overlaps a file also covers its copies, which are then in no version.
         single_files = [file for file in files if model.list_files_of(model.files[file]) == [file]]
-        # The correction of another partition's source takes two versions.
-        foreign_files = {file for file in single_files
-                         if self.checker.positions[model.files[file]][0] != file[0]}
+        # A rebuild takes two versions for the correction of another partition's source.
+        foreign_files = {file for file in single_files if not self.has_source_columns
+                         and self.checker.positions[model.files[file]][0] != file[0]}
         files, single_files = set(files) - foreign_files, set(single_files) - foreign_files
         if kind == "reverted":
             file = self.choose_item(
@@ -364,7 +374,7 @@ class Schedule:
                 dataset.run_command("restore", "--file", dataset.get_file_url("/".join(file)))
                 self.run_sync()
             return file
-        if kind == "refused_withdrawal":
+        if kind == "withdrawn_without_neighbour":
             return self.attempt_withdrawal_without_neighbour(dataset)
         if kind == "vacuumed":
             return self.vacuum_outputs(dataset)
@@ -411,8 +421,13 @@ class Schedule:
             file, neighbour = pair
             content = model.files[neighbour]
             self.delete_file(neighbour)
-            result = dataset.withdraw_file("/".join(file), expected_status=2)
-            assert "/".join(neighbour) in result.stderr
+            if self.has_source_columns:
+                model.withdraw_content(model.files[file])
+                dataset.withdraw_file("/".join(file))
+                self.checker.check_new_versions()
+            else:
+                result = dataset.withdraw_file("/".join(file), expected_status=2)
+                assert "/".join(neighbour) in result.stderr
             self.write_file(neighbour, content)
             self.run_sync()
         return pair
