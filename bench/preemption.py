@@ -104,7 +104,11 @@ class Job(contextlib.ExitStack):
         self.enter_context(start_process(
             [options.binary, "coordinator", "--state", directory / "state", "--listen",
              COORDINATOR[1]], directory / "coordinator.log"))
-        self.callback(lambda: [host.destroy() for host in self._hosts])
+        self.callback(self._stop_hosts)
+
+    def _stop_hosts(self) -> None:
+        for host in self._hosts:
+            host.destroy()
 
     def _query_coordinator(self, *arguments: object) -> dict[str, Any]:
         return dict(json.loads(

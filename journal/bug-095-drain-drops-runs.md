@@ -39,3 +39,5 @@ The model tester "final5" showed the price of retrying only the first unreadable
 ## Release 2.0
 
 A worker that holds the last copy of a stopped job's runs stays `draining` until they have moved or the job is released, and its `problem` names the job and the cause. A failed move is repeated when a worker joins, after 5 minutes, or with another `drain`. `drain --discard-runs` gives the earlier behaviour. That flag is not logged: after a takeover the worker waits again, which loses nothing. The tests are now in `tests/faults/test_drain_of_stopped_jobs.py`.
+
+With [run storage](run-storage.md), the worker uploads those runs instead, so even the last one can leave: `test_prepared_job_outlives_its_last_worker_and_its_coordinator`.

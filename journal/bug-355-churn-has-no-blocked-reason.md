@@ -20,7 +20,7 @@ A job *advances* when it logs a new map result or range, or its progress exceeds
 | Only a new maximum advances | After a loss, a job accepts ranges below its maximum. |
 | Three lost workers | The recovery from one lost rack is no churn. |
 
-The fix reports the livelock, and does not end it.
+The fix reports the livelock, and [run storage](run-storage.md) ends it.
 
 ## Tests
 

@@ -76,7 +76,7 @@ separate hosts would not.
 ## What stands in the way
 
 - A late loss still reads, inflates and hashes all lost input: two thirds of a rerun. Only runs that outlive their
-  holder avoid that. A download would be one more kind of task for the runs that `RunRecovery::assess_runs` lists.
+  holder avoid that. See [run-storage](run-storage.md).
 - The filter hashes each record again, after it has left the cache. It waits for the end of a load, so that it never
   moves records in a buffer that a request still writes.
 - Text maps report no starts and store whole copies: a segment would also need the header's columns and the line number.

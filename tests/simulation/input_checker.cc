@@ -193,9 +193,11 @@ void InputChecker::check_input_change(const proto::InputChange& change,
     const std::string& first_url = old_files[split.first_file_index()].url();
     const std::string& last_url =
         old_files[split.first_file_index() + split.file_count() - 1].url();
+    const bool is_halved =
+        world_.event_counts.contains("small_scratch") && !job.mapped_splits().contains(split.id());
     // A rebuild reads its files in another order than that of their URLs.
     world_.checker.check_condition(
-        world_.shape.has_dataset ||
+        world_.shape.has_dataset || is_halved ||
             list_sizes(files, first_url, last_url) != list_sizes(old_files, first_url, last_url),
         "I6: the runs of unchanged files were dropped:", first_url);
     world_.waste.record_dropped_split(job.job_id(), split.id());

@@ -69,6 +69,8 @@ void InvariantChecker::handle_write(const std::string& url) {
       for (const proto::LogRecord& record : segment.records()) {
         for (const proto::Split& split : record.plan_change().added_splits())
           logged_split_ids_.insert(split.id());
+        for (const proto::Split& split : record.input_change().splits())
+          logged_split_ids_.insert(split.id());
         if (record.has_seal()) logged_seals_.emplace(record.job_id(), record.seal().seal_hash());
       }
     }

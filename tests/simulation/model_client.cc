@@ -106,7 +106,9 @@ void ModelClient::handle_job_reply(const proto::ClientRequest& /*request*/,
       absl::StrContains(error.message(), kInjectedFailure) ||
           world_.input_checker.explains_error(error, *options_.input_options) ||
           (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
-           world_.event_counts.contains("fill_scratch")) ||
+           (world_.event_counts.contains("fill_scratch") ||
+            (world_.event_counts.contains("small_scratch") &&
+             world_.event_counts.contains("run_storage_full")))) ||
           (proto::has_code(error, proto::ErrorCode::kPlanImpossible) &&
            world_.large_window_urls.contains(error.path()) &&
            world_.losses.has_failed_without_large_worker(status.job_id())),
