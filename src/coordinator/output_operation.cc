@@ -124,6 +124,8 @@ OutputResult list_input(const proto::JobRecord& job) {
   };
   Result<std::vector<std::string>> duplicate_urls = find_duplicate_urls(job);
   release_free_memory();
+  // It samples the unread ranges. The scheduler repeats a listing after an outage.
+  if (absl::IsUnavailable(duplicate_urls.status())) return {.status = duplicate_urls.status()};
   Result<input::InputListing> listing = inspect_input();
   if (!listing.ok()) return {.status = listing.status()};
   return {.listing = *std::move(listing), .duplicate_urls = std::move(duplicate_urls)};

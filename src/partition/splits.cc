@@ -160,6 +160,8 @@ Extents get_split_extents(const proto::PinnedInputs& inputs, const proto::Split&
                   proto::Extent& extent = *extents.Add();
                   *extent.mutable_file() = file;
                   extent.mutable_file()->clear_digest();
+                  // A sample task has a copy of the file for each of its extents.
+                  extent.mutable_file()->clear_sorted_range();
                   extent.set_offset_bytes(split.offset_bytes());
                   extent.set_size_bytes(size_bytes);
                   if (file_indexes != nullptr) file_indexes->push_back(index);
