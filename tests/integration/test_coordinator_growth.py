@@ -1,12 +1,13 @@
 """The coordinator's memory and log grow by a small constant for each range, run and file."""
 
+import base64
 import tempfile
 from collections import defaultdict
 
 import numpy as np
 import pytest
 
-from support.checker import check_output
+from support.checker import check_output, read_manifest
 from support.datasets import check_sorted_content
 from support.namespace import Namespace
 from support.peak_memory import measure_peak_rss_bytes
@@ -22,6 +23,8 @@ MAX_BASE_LOG_BYTES = 10_000
 EXTRA_SKETCH_BYTES = 4 * 16 * RECORD_COUNT**0.5
 # The 4 files have up to 512 windows each, and their first splits as many again.
 WINDOW_BYTES = 4 * 4 * 2 * 512
+# The key samples of all ranges of any job.
+MAX_KEY_SAMPLE_BYTES = 96 * 1024
 # The first job's threads and buffers, and the pages of the binary that it uses.
 MAX_BASE_RSS_BYTES = 6 * 2**20
 MAX_RSS_BYTES_PER_FILE = 1024
@@ -54,7 +57,10 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
     status = cluster.get_status(job_id)
     task_count = status["maps"]["total"] + status["reduces"]["total"]
     assert task_count > range_count + 10
-    assert log_bytes <= (MAX_BASE_LOG_BYTES + EXTRA_SKETCH_BYTES + WINDOW_BYTES
+    key_sample_bytes = sum(len(base64.b64decode(entry.get("key_samples", "")))
+                           for entry in read_manifest(job)["ranges"])
+    assert key_sample_bytes <= MAX_KEY_SAMPLE_BYTES
+    assert log_bytes <= (MAX_BASE_LOG_BYTES + EXTRA_SKETCH_BYTES + WINDOW_BYTES + key_sample_bytes
                          + MAX_LOG_BYTES_PER_TASK * task_count)
     assert (coordinator.get_peak_rss_bytes() - idle_rss_bytes
             <= MAX_BASE_RSS_BYTES + MAX_RSS_BYTES_PER_TASK * task_count)
