@@ -28,6 +28,10 @@ foreach(first_seed RANGE 1 400 100)
   add_test(NAME simulation/preemption_seed_${first_seed}
            COMMAND simulator --preemptions --seed ${first_seed} --count 100)
 endforeach()
+foreach(first_seed RANGE 1 400 100)
+  add_test(NAME simulation/merge_seed_${first_seed}
+           COMMAND simulator --merges --seed ${first_seed} --count 100)
+endforeach()
 # These once failed. tests/known_bugs/test_known_repeated_work.py has those that still do.
 foreach(seed 4601 12021528 12049960 13004145 15010692 15021310 15069759 15071286 15097515 16016521
              16025567 18009998 18030220 20005361 20019369 21037817 21042485 22016395 22037508
@@ -63,3 +67,7 @@ set_tests_properties(projection/incompressible-runs-are-read-once PROPERTIES
 # The scheduler defers its steps only from this many files.
 add_test(NAME projection/many-files
          COMMAND projection --input-files 100000 --input-bytes 1e9 --hosts 4 --tick-ms 500)
+add_test(NAME projection/sorted-outputs-are-not-mapped
+         COMMAND projection --input-bytes 4e12 --hosts 25 --input-files 3000 --sorted-outputs 30)
+set_tests_properties(projection/sorted-outputs-are-not-mapped PROPERTIES
+                     PASS_REGULAR_EXPRESSION "SUCCEEDED.*\"maps\":0,")

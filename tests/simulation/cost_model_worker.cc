@@ -4,7 +4,9 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/memory_layout.h"
+#include "base/parallel.h"
 #include "fetch/fetch_protocol.h"
+#include "output/block_checksums.h"
 #include "partition/query_evaluator.h"
 #include "worker/batch_planner.h"
 
@@ -16,13 +18,9 @@ constexpr int kStepsPerStage = 8;
 constexpr uint64_t kMaxGetBytes = 64 * kMiB;   // As in src/storage/s3_storage.cc.
 constexpr int kMultipartRequestCount = 2;      // To create and to complete an upload.
 constexpr double kVerifyGetBytes = 32 * kMiB;  // As in src/input/input_reader.cc.
+constexpr double kExternalGetBytes =
+    16 * kMiB;  // Half of a buffer in src/worker/external_window.cc.
 constexpr int64_t kMissingRunPollMs = 200;
-
-std::string create_key(uint64_t position) {
-  std::string key(CostModel::kKeySize, '\0');
-  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(key.data()), position);
-  return key;
-}
 
 uint64_t get_position(const std::string& key) {
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()));
@@ -37,17 +35,30 @@ KeyInterval convert_interval(const proto::Interval& interval) {
           interval.has_upper() ? get_key_fraction(interval.upper().key()) : 1};
 }
 
-// Stands for all runs of one query.
+// Returns the number of blocks that a binary search for one cut reads.
+double count_search_reads(const proto::InputFile& file) {
+  return 1 + std::bit_width(file.size_bytes() / output::kMaxBlockBytes / 2);
+}
+
+// Stands for all runs of one query, or for one sorted file.
 class UniformRun final : public partition::QueriedRun {
  public:
   UniformRun(EventLoop& loop, uint64_t record_count, const run::OrdinalSequence& indexed_ordinals)
       : loop_(loop), record_count_(record_count), indexed_ordinals_(indexed_ordinals) {}
+  UniformRun(EventLoop& loop, const proto::SortedRange& range)
+      : loop_(loop),
+        record_count_(range.record_count()),
+        indexed_ordinals_{get_position(range.first_key())},
+        first_position_(get_position(range.first_key())),
+        position_count_(get_position(range.last_key()) - first_position_ + 1) {}
 
   uint64_t get_record_count() const override { return record_count_; }
   run::OrdinalSequence get_indexed_ordinals() const override { return indexed_ordinals_; }
 
   uint64_t get_ordinal(uint64_t position) const {
-    return static_cast<uint64_t>(__uint128_t{position} * record_count_ >> 64);
+    const __uint128_t offset = position - std::min(position, first_position_);
+    if (offset == 0 || offset >= position_count_) return offset == 0 ? 0 : record_count_;
+    return static_cast<uint64_t>(offset * record_count_ / position_count_);
   }
 
   Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
@@ -59,8 +70,9 @@ class UniformRun final : public partition::QueriedRun {
   Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
                         std::vector<sort::Cut>& samples) override {
     for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
-      samples.push_back({create_key(static_cast<uint64_t>(
-          ((__uint128_t{ordinal} << 64) + loop_.draw_bits()) / record_count_))});
+      const __uint128_t offset = ordinal * position_count_ + loop_.draw_bits() % position_count_;
+      samples.push_back(
+          {create_key(first_position_ + static_cast<uint64_t>(offset / record_count_))});
     }
     return {};
   }
@@ -69,9 +81,17 @@ class UniformRun final : public partition::QueriedRun {
   EventLoop& loop_;
   const uint64_t record_count_;
   const run::OrdinalSequence indexed_ordinals_;
+  const uint64_t first_position_ = 0;
+  const __uint128_t position_count_ = __uint128_t{1} << 64;
 };
 
 }  // namespace
+
+std::string create_key(uint64_t position) {
+  std::string key(CostModel::kKeySize, '\0');
+  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(key.data()), position);
+  return key;
+}
 
 void CostModelWorker::start_process() {
   proto::WorkerMessage message;
@@ -126,7 +146,10 @@ void CostModelWorker::start_task(const MessagePointer& message) {
   const auto running = std::make_shared<RunningTask>(RunningTask{message});
   tasks_[task.attempt().attempt_id()] = running;
   if (task.has_map() || task.has_sample()) plan_read_steps(*running);
-  if (task.has_reduce()) plan_reduce_steps(*running);
+  if (task.has_reduce()) {
+    task.reduce().has_external_input() ? plan_merge_steps(*running) : plan_reduce_steps(*running);
+  }
+  if (task.query().has_external_input()) plan_search_steps(*running);
   if (task.has_verify() && costs_.has_read_back) plan_verify_steps(*running);
   for (const Step& step : running->steps) running->total_bytes += step.size_bytes;
   schedule_step(running,
@@ -199,6 +222,68 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
     running.add_steps(Step::Kind::kPut, fetch.size_bytes, request_count);
     cluster_.put_request_count += request_count;
   }
+}
+
+void CostModelWorker::add_external_reads(RunningTask& running, double size_bytes,
+                                         double request_count) {
+  running.add_steps(Step::Kind::kReadExternal, size_bytes, request_count);
+  cluster_.get_request_count += std::llround(request_count);
+}
+
+// Only for a job without other runs. Each stream searches for both cuts of the range.
+void CostModelWorker::plan_merge_steps(RunningTask& running) {
+  const proto::ReduceTask& reduce = running.message->task().reduce();
+  double size_bytes = 0;
+  for (const proto::Window& window : reduce.range().windows()) {
+    size_bytes += static_cast<double>(window.unit_count() * CostModel::kRecordSize);
+  }
+  double read_count = 0;
+  for (const proto::ExternalFiles& run : reduce.external_input().runs()) {
+    if (!run.files().empty()) read_count += 2 * count_search_reads(run.files(0));
+  }
+  add_external_reads(running, read_count * output::kMaxBlockBytes, read_count);
+  add_external_reads(running, size_bytes,
+                     size_bytes / kExternalGetBytes + reduce.external_input().runs_size());
+  running.add_steps(Step::Kind::kPut, size_bytes, 1 + kMultipartRequestCount);
+  cluster_.put_request_count += 1 + kMultipartRequestCount;
+}
+
+// Each cut within a file needs a binary search, and each sample a block.
+void CostModelWorker::plan_search_steps(RunningTask& running) {
+  const proto::Query& query = running.message->task().query();
+  const std::vector<uint64_t>& cuts = decode_cuts(query);
+  running.search_result = compute_search_result(query);
+  double read_count = 0;
+  if (!query.sample_strides().empty()) {
+    for (const uint64_t count : running.search_result.counts())
+      read_count += static_cast<double>(count);
+  }
+  for (const proto::ExternalFiles& run : query.external_input().runs()) {
+    for (const proto::InputFile& file : run.files()) {
+      const auto count_left = [&](const std::string& key) {
+        return static_cast<double>(std::ranges::upper_bound(cuts, get_position(key)) -
+                                   cuts.begin());
+      };
+      read_count += count_search_reads(file) * (count_left(file.sorted_range().last_key()) -
+                                                count_left(file.sorted_range().first_key()));
+    }
+  }
+  add_external_reads(running, read_count * output::kMaxBlockBytes, read_count);
+}
+
+// A task's files of one run are adjacent, and stand for one file.
+proto::TaskResult CostModelWorker::compute_search_result(const proto::Query& query) {
+  auto evaluator = partition::QueryEvaluator::create(query, CostModel::kKeySize).value();
+  for (const proto::ExternalFiles& files : query.external_input().runs()) {
+    proto::SortedRange range = files.files(0).sorted_range();
+    range.set_record_count(range.record_count() * files.files_size());
+    range.set_last_key(files.files().rbegin()->sorted_range().last_key());
+    UniformRun run(loop_, range);
+    RS_CHECK(evaluator.add_run(run).ok());
+  }
+  proto::TaskResult result;
+  evaluator.write_answer(result);
+  return result;
 }
 
 void CostModelWorker::plan_verify_steps(RunningTask& running) {
@@ -285,7 +370,7 @@ void CostModelWorker::run_step(const std::shared_ptr<RunningTask>& running) {
   const Step& step = running->steps[running->step_index];
   if (step.kind == Step::Kind::kFetch) return start_fetch(running);
   const bool follows_fetch =
-      task.has_reduce() && running->steps[running->step_index - 1].kind == Step::Kind::kFetch;
+      running->step_index > 0 && running->steps[running->step_index - 1].kind == Step::Kind::kFetch;
   if (follows_fetch && !cluster_.missing_runs.empty())
     return schedule_step(running, static_cast<double>(loop_.get_time() + kMissingRunPollMs));
   if (step.uses_store() && compute_delay_ms(loop_, cluster_.store_recovery_time_ms) > 0)
@@ -308,13 +393,16 @@ double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
   if (step.uses_store()) {
     const bool is_get = step.kind != Step::Kind::kPut;
     const bool is_input = step.kind == Step::Kind::kGet;
-    const double file_bytes =
-        step.size_bytes * (is_input ? costs_.input_fraction : costs_.output_fraction);
+    const bool is_external = step.kind == Step::Kind::kReadExternal;
+    const double latency_seconds =
+        costs_.store_latency_seconds / (is_external ? kStorageConcurrency : 1);
+    const double file_bytes = step.size_bytes * (is_input || is_external ? costs_.input_fraction
+                                                                         : costs_.output_fraction);
     const double thread_cpu_cost = is_get ? costs_.verify_cpu_cost : costs_.merge_cpu_cost;
     const double charged_bytes = file_bytes + step.request_count * costs_.store_request_bytes;
     SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
     return std::max(
-        {SharedResource().reserve_time(loop_, step.request_count * costs_.store_latency_seconds),
+        {SharedResource().reserve_time(loop_, step.request_count * latency_seconds),
          link.reserve_time(loop_, file_bytes / costs_.link_rate),
          host_.store.reserve_time(
              loop_, charged_bytes / (is_get ? costs_.get_rate : costs_.put_rate) / host_.speed),
@@ -496,6 +584,8 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
                           count_left(convert_interval(windows.begin()->interval()).lower));
     file.set_first_key(create_key(task.attempt().index()));
     file.set_last_key(file.first_key());
+  } else if (task.query().has_external_input()) {
+    result.MergeFrom(running.search_result);
   } else if (task.has_query()) {
     fill_query_result(task.query(), result);
   }

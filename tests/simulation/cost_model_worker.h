@@ -26,6 +26,9 @@ struct CostModelCluster {
   uint64_t put_request_count = 0;
 };
 
+// Returns the key at `position` / 2^64 of the order.
+std::string create_key(uint64_t position);
+
 // Answers tasks as if keys were uniformly distributed, after using the resources of its host.
 // Transfers are symmetric, so a task's own host pays the CPU and link time of both ends.
 class CostModelWorker {
@@ -50,7 +53,7 @@ class CostModelWorker {
 
  private:
   struct Step {
-    enum class Kind { kGet, kSort, kMergeChunks, kFetch, kPut, kVerify };
+    enum class Kind { kGet, kSort, kMergeChunks, kFetch, kPut, kVerify, kReadExternal };
     Kind kind;
     double size_bytes;         // Of the records.
     double request_count = 0;  // To the store.
@@ -58,7 +61,8 @@ class CostModelWorker {
     int edge_count = 0;        // The cuts of a fetch that are no hints.
 
     bool uses_store() const {
-      return kind == Kind::kGet || kind == Kind::kPut || kind == Kind::kVerify;
+      return kind == Kind::kGet || kind == Kind::kPut || kind == Kind::kVerify ||
+             kind == Kind::kReadExternal;
     }
   };
   struct RunningTask {
@@ -68,6 +72,7 @@ class CostModelWorker {
     size_t step_index = 0;
     double total_bytes = 0;  // Summed over the steps.
     double finished_bytes = 0;
+    proto::TaskResult search_result;
     // Of the current fetch.
     std::vector<CostModelHolder*> unrequested_holders;
     size_t undelivered_count = 0;
@@ -85,9 +90,13 @@ class CostModelWorker {
   void start_task(const MessagePointer& message);
   void plan_read_steps(RunningTask& running);
   void plan_reduce_steps(RunningTask& running);
+  void plan_merge_steps(RunningTask& running);
+  void plan_search_steps(RunningTask& running);
+  void add_external_reads(RunningTask& running, double size_bytes, double request_count);
   void plan_verify_steps(RunningTask& running);
   const std::vector<uint64_t>& decode_cuts(const proto::Query& query);
   void fill_query_result(const proto::Query& query, proto::TaskResult& result);
+  proto::TaskResult compute_search_result(const proto::Query& query);
   double reserve_query(const proto::Query& query);
   bool is_hint(double key_fraction) const;
   uint64_t count_records(const proto::Query& query) const;

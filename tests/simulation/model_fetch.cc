@@ -42,6 +42,12 @@ ModelFetch::ModelFetch(World& world, ModelWorker& reducer, const ActiveJob& job,
   schedule_.set_locations(job.locations.get_snapshot());
 }
 
+void ModelFetch::add_slice(uint32_t run_id, std::span<const Record> records) {
+  slices_.complete_slice(run_id);
+  ++fetched_run_count_;
+  for (const Record record : records) records_.emplace_back(run_id, record);
+}
+
 double ModelFetch::get_progress() const {
   return static_cast<double>(fetched_run_count_) / job_.locations.get_run_count();
 }

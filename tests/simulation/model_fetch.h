@@ -19,6 +19,8 @@ class ModelFetch {
   ModelFetch(World& world, ModelWorker& reducer, const ActiveJob& job,
              const proto::Interval& interval);
 
+  // For a run that no holder has. Must precede advance_transfers.
+  void add_slice(uint32_t run_id, std::span<const Record> records);
   // Returns the delay until the next call, or 0 once the window is complete.
   int64_t advance_transfers();
   double get_progress() const;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/status.h"
+#include "partition/identity_hash.h"
 #include "partition/splits.h"
 #include "sort/checksum.h"
 
@@ -73,7 +74,7 @@ std::span<const Record> ModelRun::find_slice(const ModelInterval& interval) cons
 
 ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
                        const std::vector<int64_t>& file_record_counts, bool is_skewed,
-                       bool has_compressed_files)
+                       bool has_compressed_files, bool has_sorted_files)
     : loop_(loop),
       storage_(storage),
       record_count_(std::reduce(file_record_counts.begin(), file_record_counts.end())),
@@ -85,10 +86,21 @@ ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
   if (is_skewed && loop.draw_percent(30)) std::ranges::sort(records);
   if (loop.draw_percent(50)) std::ranges::reverse(records);
 
+  const int64_t sorted_percent = has_sorted_files ? loop.draw_choice({50, 100}) : 0;
   auto start = records.begin();
-  for (const int64_t count : file_record_counts) {
-    const std::string url = fmt::format("{}/{:04}.dat", kInputUrl, get_versions().size());
-    if (has_compressed_files && loop.draw_percent(70)) {
+  auto sorted_end = start;
+  for (size_t index = 0; index < file_record_counts.size(); ++index) {
+    const int64_t count = file_record_counts[index];
+    const std::string url = fmt::format("{}/{:04}.dat", kInputUrl, index);
+    if (has_sorted_files && start >= sorted_end && loop.draw_percent(sorted_percent)) {
+      const auto counts = std::span(file_record_counts).subspan(index);
+      sorted_end =
+          start + std::reduce(counts.begin(),
+                              counts.begin() +
+                                  loop.draw_integer(1, std::min<int64_t>(3, std::ssize(counts))));
+      std::ranges::stable_sort(start, sorted_end, {}, get_key);
+    }
+    if (start >= sorted_end && has_compressed_files && loop.draw_percent(70)) {
       store_file(url + ".zst", draw_encoding({start, start + count}));
     } else {
       store_file(url, {{start, start + count}});
@@ -122,6 +134,39 @@ void ModelInput::estimate_size(proto::InputFile& file) const {
   file.set_frame_count(has_seek_table ? content.frame_count : 0);
   file.set_size_bytes(content.records.size() * (has_seek_table ? 100 : content.estimated_percent) /
                       100 * kRecordSize);
+}
+
+void ModelInput::describe_sorted_files(std::span<proto::InputFile> files) const {
+  const proto::InputFile* previous = nullptr;
+  for (proto::InputFile& file : files) {
+    const std::vector<Record>& records = get_content(file.version()).records;
+    if (is_compressed_url(file.url()) || records.empty() ||
+        !std::ranges::is_sorted(records, {}, get_key)) {
+      previous = nullptr;
+      continue;
+    }
+    proto::SortedRange& range = *file.mutable_sorted_range();
+    range.set_first_key(get_key(records.front()));
+    range.set_last_key(get_key(records.back()));
+    range.set_record_count(records.size());
+    range.set_unit_count(records.size());
+    range.set_block_digest(partition::IdentityHash().add_bytes(encode_records(records)).get_hash());
+    file.set_checksum(compute_checksum(records));
+    file.set_sorted_output_url(file.url() + ".output");
+    if (previous != nullptr && previous->sorted_range().last_key() <= range.first_key()) {
+      file.set_sorted_output_url(previous->sorted_output_url());
+      range.set_first_ordinal(previous->sorted_range().first_ordinal() +
+                              previous->sorted_range().unit_count());
+    }
+    proto::KeySamples samples;
+    const size_t stride = record_count_ % 3 == 0 ? records.size() : record_count_ % 3;
+    for (size_t offset = stride; offset < records.size(); offset += stride) {
+      samples.add_offsets(offset);
+      samples.add_keys(get_key(records[offset]));
+    }
+    range.set_samples(samples.SerializeAsString());
+    previous = &file;
+  }
 }
 
 std::string ModelInput::draw_url() const {

@@ -89,7 +89,7 @@ class ModelInput {
   // Writes files with these record counts to `storage`. Draws the key distribution if `is_skewed`.
   ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
              const std::vector<int64_t>& file_record_counts, bool is_skewed,
-             bool has_compressed_files);
+             bool has_compressed_files, bool has_sorted_files);
 
   // At the start.
   size_t get_record_count() const { return record_count_; }
@@ -105,6 +105,8 @@ class ModelInput {
                                       const std::string& version) const;
   // As input::estimate_sizes.
   void estimate_size(proto::InputFile& file) const;
+  // As input::describe_sorted_ranges. Adjacent raw files that are in order form one output.
+  void describe_sorted_files(std::span<proto::InputFile> files) const;
 
   std::string draw_url() const;
   std::vector<Record> draw_records(size_t record_count);

@@ -40,7 +40,8 @@ class QueriedModelRun final : public partition::QueriedRun {
   Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
                         std::vector<sort::Cut>& samples) override {
     for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
-      samples.push_back({get_key(run_.records[ordinal]), run_.run_id, ordinal});
+      samples.push_back(
+          {get_key(run_.records[ordinal]), run_.run_id, run_.omitted_count + ordinal});
     }
     return {};
   }
@@ -62,6 +63,7 @@ double ModelTask::get_progress() const {
 proto::TaskResult ModelTask::run_task() {
   *result_.mutable_attempt() = task_.attempt();
   const bool has_context = task_.has_sample() || task_.has_verify() ||
+                           task_.query().has_external_input() ||
                            (task_.has_map() ? run_set_ != nullptr : job_ != nullptr);
   world_.checker.check_condition(
       has_context, "a task has no job context or no ranks:", task_.attempt().attempt_id());
@@ -70,6 +72,8 @@ proto::TaskResult ModelTask::run_task() {
     status = run_sample();
   } else if (task_.has_verify()) {
     status = run_verify();
+  } else if (task_.query().has_external_input()) {
+    status = run_search();
   } else if (has_context) {
     status = task_.has_map() ? run_map() : task_.has_reduce() ? run_reduce() : run_query();
   }
@@ -258,6 +262,39 @@ Status ModelTask::run_query() {
   return {};
 }
 
+// As in the product, a file is checked by its content and not by its version.
+Result<StoredRun> ModelTask::read_external_files(const proto::ExternalFiles& files) {
+  StoredRun run{};
+  if (!files.files().empty()) run.omitted_count = files.files(0).sorted_range().first_ordinal();
+  for (const proto::InputFile& file : files.files()) {
+    const std::vector<Record>& records = world_.input.get_content(file.version()).records;
+    const std::string version = world_.input.find_version(file.url());
+    if (version.empty() || world_.input.get_content(version).records != records) {
+      result_.mutable_failure()->set_path(file.url());
+      return fail_task(proto::TaskFailure::INPUT_CORRUPT, kInjectedFailure);
+    }
+    run.records.insert(run.records.end(), records.begin(), records.end());
+  }
+  return run;
+}
+
+Status ModelTask::run_search() {
+  const auto& runs = task_.query().external_input().runs();
+  RS_RETURN_IF_ERROR(acquire_memory());
+  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
+                                         runs.size() * uint64_t{kRecordSize}, runs.size(), 1));
+  RS_RETURN_IF_ERROR(draw_failure());
+  auto evaluator = partition::QueryEvaluator::create(task_.query(), get_key(0).size()).value();
+  for (const proto::ExternalFiles& files : runs) {
+    RS_ASSIGN_OR_RETURN(const StoredRun stored, read_external_files(files));
+    const ModelRun run{files.run_id(), stored.records, stored.omitted_count};
+    QueriedModelRun queried_run(run);
+    RS_CHECK(evaluator.add_run(queried_run).ok());
+  }
+  evaluator.write_answer(result_);
+  return {};
+}
+
 Status ModelTask::run_reduce() {
   std::vector<Record> output;
   int end_index = 0;
@@ -289,6 +326,9 @@ Status ModelTask::run_reduce() {
 }
 
 std::vector<size_t> ModelTask::plan_batches() const {
+  if (task_.reduce().has_external_input()) {
+    return std::vector<size_t>(task_.reduce().range().windows_size(), 1);
+  }
   const auto key_size = static_cast<uint32_t>(get_key(0).size());
   const uint32_t run_count = job_->locations.get_run_count();
   const worker::BatchLimits limits = {
@@ -319,6 +359,14 @@ Result<bool> ModelTask::try_write_batch(int begin_index, int end_index,
   const double initial_progress = progress_;
   const ModelWorker::Arena& arena = worker_.get_arena();
   ModelFetch& fetch = fetch_.emplace(world_, worker_, *job_, interval);
+  uint64_t external_count = 0;
+  for (const proto::ExternalFiles& files : task_.reduce().external_input().runs()) {
+    RS_ASSIGN_OR_RETURN(const StoredRun stored, read_external_files(files));
+    const ModelRun run{files.run_id(), stored.records, stored.omitted_count};
+    const std::span<const Record> slice = run.find_slice(ModelInterval(interval));
+    fetch.add_slice(run.run_id, slice);
+    external_count += slice.size();
+  }
   for (int64_t delay_ms = 0; (delay_ms = fetch.advance_transfers()) > 0;) {
     progress_ = initial_progress + half_share * fetch.get_progress();
     if (arena.awaited_map_bytes > arena.free_bytes && fetch.is_blocked()) {
@@ -333,12 +381,20 @@ Result<bool> ModelTask::try_write_batch(int begin_index, int end_index,
   const std::vector<Record> records = fetch.merge_slices();
   fetch_.reset();
   const uint64_t size_bytes = records.size() * kRecordSize;
+  // The coordinator only estimates a range whose balance it proves by key samples.
+  const uint64_t max_error =
+      task_.reduce().has_external_input() ? task_.reduce().range().max_count_error() : 0;
   world_.checker.check_condition(
-      records.size() == record_count && size_bytes < task_.memory_bytes(),
+      records.size() <= record_count + max_error && records.size() + max_error >= record_count &&
+          size_bytes - external_count * kRecordSize < task_.memory_bytes(),
       "I7: a batch has the wrong size or exceeds its memory:", task_.reduce().output_url());
   output.insert(output.end(), records.begin(), records.end());
 
   Hardware& hardware = worker_.get_hardware();
+  if (external_count > 0) {
+    RS_RETURN_IF_ERROR(
+        transfer_with_store(hardware.host.inbound_link, external_count * kRecordSize, 1, 0));
+  }
   RS_RETURN_IF_ERROR(wait_for_work({hardware.processor.reserve_work(size_bytes / 2)}, 0));
   RS_RETURN_IF_ERROR(transfer_with_store(hardware.host.outbound_link, size_bytes, 1, half_share));
   return true;

@@ -50,6 +50,9 @@ class ModelTask {
   Status write_run(std::vector<Record> records, ModelSplitReader& reader, double progress_share);
   Status wait_for_cuts();
   Status run_query();
+  Status run_search();
+  // Returns the records of `files`, of which `omitted_count` is the first ordinal.
+  Result<StoredRun> read_external_files(const proto::ExternalFiles& files);
   Status run_reduce();
   std::vector<size_t> plan_batches() const;
   // Returns false if it gave its memory to a map before the batch was complete.

@@ -127,6 +127,27 @@ class Projection {
             {"peak_rss_bytes", usage.ru_maxrss * 1024}};
   }
 
+  // The ranges have no key samples, as in an output with thousands of them.
+  void describe_range(uint32_t file_index, proto::InputFile& file) const {
+    const uint32_t range_count = scenario_.input_file_count / scenario_.sorted_output_count;
+    const uint32_t output_index = file_index / range_count;
+    const uint32_t range_index = file_index % range_count;
+    // No two outputs have the same cuts.
+    const auto get_cut_position = [&](uint32_t index) -> uint64_t {
+      if (index == 0 || index == range_count) return index == 0 ? 0 : UINT64_MAX;
+      const uint64_t width = UINT64_MAX / range_count;
+      return index * width + width / 10 / scenario_.sorted_output_count * output_index;
+    };
+    file.set_sorted_output_url(fmt::format("s3://bucket/input/{:04}", output_index));
+    file.set_url(fmt::format("{}/part-{:06}.dat", file.sorted_output_url(), range_index));
+    proto::SortedRange& range = *file.mutable_sorted_range();
+    range.set_record_count(file.size_bytes() / CostModel::kRecordSize);
+    range.set_unit_count(range.record_count());
+    range.set_first_ordinal(range_index * range.unit_count());
+    range.set_first_key(create_key(get_cut_position(range_index)));
+    range.set_last_key(create_key(get_cut_position(range_index + 1) - 1));
+  }
+
   scheduler::Submission create_submission() {
     scheduler::Submission submission{.job_id = "job",
                                      .staging_url = "s3://bucket/output/_data/job"};
@@ -145,6 +166,7 @@ class Projection {
           static_cast<uint64_t>(scenario_.input_bytes) / scenario_.input_file_count;
       file.set_size_bytes(size_bytes - size_bytes % CostModel::kRecordSize);
       cluster_.record_count += size_bytes / CostModel::kRecordSize;
+      if (scenario_.sorted_output_count > 0) describe_range(index, file);
     }
     return submission;
   }
@@ -221,11 +243,15 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(measured_scenarios));
   app.add_option("--input-bytes", scenario.input_bytes);
   app.add_option("--input-files", scenario.input_file_count);
+  app.add_option("--sorted-outputs", scenario.sorted_output_count,
+                 "Merges this many outputs; must divide --input-files");
   app.add_option("--ranges", scenario.range_count);
   app.add_option("--death-at", scenario.death_progress, "Increasing fractions of the job");
   app.add_option("--holder-loss-at", scenario.holder_loss_progress,
                  "The same, without a store stall");
   app.add_option("--stored-fraction", costs.stored_fraction, "Size of the runs over the input's");
+  app.add_option("--input-fraction", costs.input_fraction, "The same for the input files");
+  app.add_option("--output-fraction", costs.output_fraction, "The same for the output files");
   app.add_option("--hosts", costs.host_count);
   app.add_option("--workers-per-host", costs.workers_per_host);
   app.add_option("--memory-bytes", costs.memory_bytes, "Of one worker");

@@ -13,6 +13,7 @@ namespace rangesort::simulation {
 struct Scenario {
   double input_bytes = 40e12;
   uint32_t input_file_count = 40'000;
+  uint32_t sorted_output_count = 0;          // If not 0, the files are the ranges of these.
   uint32_t range_count = 0;                  // 0: the planner chooses.
   std::vector<double> death_progress;        // A host falls silent at each of these fractions.
   std::vector<double> holder_loss_progress;  // Likewise, but its store server stays.

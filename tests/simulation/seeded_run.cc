@@ -129,6 +129,13 @@ WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
   return shape;
 }
 
+WorldShape draw_merge_shape(uint64_t seed, EventLoop& loop) {
+  WorldShape shape = draw_shape(seed, loop);
+  shape.has_changing_input = false;
+  shape.has_sorted_files = true;
+  return shape;
+}
+
 WorldShape draw_stream_shape(uint64_t seed, EventLoop& loop) {
   WorldShape shape = draw_shape(seed, loop);
   shape.worker_count = loop.draw_integer(3, 12);

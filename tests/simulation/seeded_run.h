@@ -9,6 +9,7 @@ namespace rangesort::simulation {
 // Draws the cluster and the input of `seed`.
 WorldShape draw_shape(uint64_t seed, EventLoop& loop);
 // Likewise, with a few compressed files of up to nine runs each.
+WorldShape draw_merge_shape(uint64_t seed, EventLoop& loop);
 WorldShape draw_stream_shape(uint64_t seed, EventLoop& loop);
 
 // Runs jobs under random faults, then stops the faults and checks completion and cleanup.

@@ -8,6 +8,7 @@
 #include "base/runtime.h"
 #include "input/file_digest.h"
 #include "input/size_estimate.h"
+#include "input/sorted_ranges.h"
 #include "proto/input_file.h"
 #include "provenance/content_digest.h"
 #include "world.h"
@@ -128,6 +129,13 @@ Status input::estimate_sizes(const proto::JobRequest& /*request*/,
     if (file.is_size_estimated()) World::current->input.estimate_size(file);
   }
   return {};
+}
+
+// The manifests of sorted inputs are not modelled.
+void input::describe_sorted_ranges(const proto::JobRequest& /*request*/,
+                                   InputSelection& selection) {
+  if (World::current->shape.has_sorted_files)
+    World::current->input.describe_sorted_files(selection.files);
 }
 
 Result<storage::OutputStorage*> storage::get_output_storage(std::string_view /*url*/) {

@@ -22,6 +22,7 @@ struct Options {
   bool has_dataset = false;
   bool has_long_streams = false;
   bool has_preemptions = false;
+  bool has_sorted_files = false;
   bool is_traced = false;
 };
 
@@ -42,6 +43,7 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
     World world(seed, options.is_traced, [&](EventLoop& loop) {
       if (scenario != nullptr) return scenario->shape;
       if (options.has_preemptions) return draw_preemption_shape(loop);
+      if (options.has_sorted_files) return draw_merge_shape(seed, loop);
       if (options.has_long_streams) return draw_stream_shape(seed, loop);
       return options.has_dataset ? draw_dataset_shape(loop) : draw_shape(seed, loop);
     });
@@ -96,6 +98,7 @@ void add_options(CLI::App& app, Options& options) {
                "Also hang disks permanently, and drain the workers that can decode a file");
   app.add_flag("--streams", options.has_long_streams,
                "Sort a few compressed files of several runs each");
+  app.add_flag("--merges", options.has_sorted_files, "Merge sorted files, also with unsorted ones");
   app.add_flag("--dataset", options.has_dataset, "Run the transactions of a dataset");
   app.add_flag("--preemptions", options.has_preemptions,
                "Keep replacing the workers of a job that has run storage");

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "model_task.h"
+#include "partition/external_runs.h"
 #include "partition/splits.h"
 #include "proto/persistent_state.h"
 
@@ -280,6 +281,9 @@ void WasteChecker::handle_seal(const proto::Seal& seal, const proto::JobRecord& 
     for (const auto& extent : result.contents()) {
       content.push_back(extent.digest().ordered_checksum());
     }
+  }
+  for (const partition::ExternalRun& run : partition::list_external_runs(record)) {
+    content.push_back(run.name);
   }
   if (std::exchange(job.sealed_content, content) == content) return;
   for (auto& [key, task] : job.tasks) {

@@ -47,6 +47,7 @@ struct WorldShape {
   bool has_changing_input = false;
   bool has_write_cache = true;  // A write to scratch loads the disk, but does not wait for it.
   bool has_dataset = false;
+  bool has_sorted_files = false;  // Which jobs take as the ranges of sorted outputs.
 };
 
 // The workers of a host share its links.
@@ -77,8 +78,12 @@ struct World {
   ModelRunStorage run_storage{*this};
   ModelResource store{loop, kStoreBytesPerMs* static_cast<double>(shape.worker_count)};
   int64_t store_latency_ms = 10;  // Of a worker's request, before the store's slowdown.
-  ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed,
-                   shape.has_compressed_input};
+  ModelInput input{loop,
+                   storage,
+                   shape.file_record_counts,
+                   shape.is_skewed,
+                   shape.has_compressed_input,
+                   shape.has_sorted_files};
   InputChecker input_checker{*this};
   DatasetChecker dataset_checker{*this};
   InvariantChecker checker{storage, input, input_checker,
