@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dataset/job_input.h"
 #include "input/late_outputs.h"
 #include "output/manifest_warnings.h"
 #include "output/merged_outputs.h"
@@ -51,11 +52,19 @@ Result<std::vector<std::string>> check_outputs(
   if (outputs.size() == 1 || (dataset != nullptr && dataset->has_distinct_sources())) {
     duplicate_files = proto::DUPLICATES_KEEP;
   }
-  RS_ASSIGN_OR_RETURN(
-      std::vector<std::string> warnings,
-      output::check_merged_outputs(
-          checked_outputs, duplicate_files,
-          std::min(output::kMaxSourceBatchBytes, memory_bytes / kMemoryBytesPerListByte)));
+  const auto resolve_sources = [&](output::OutputSources& sources) {
+    const auto selected =
+        std::ranges::find(outputs, sources.output_url, &output::OutputReader::Output::url);
+    const ResolvedOutput& output = urls.get_outputs()[selected - outputs.begin()];
+    return output::resolve_logged_sources(
+        output.dataset == nullptr ? "" : output.dataset->format_pinned_url(output.member),
+        dataset::read_logged_sources, sources);
+  };
+  RS_ASSIGN_OR_RETURN(std::vector<std::string> warnings,
+                      output::check_merged_outputs(checked_outputs, duplicate_files,
+                                                   std::min(output::kMaxSourceBatchBytes,
+                                                            memory_bytes / kMemoryBytesPerListByte),
+                                                   resolve_sources));
   const std::vector<std::string> selection_warnings = urls.list_warnings();
   warnings.insert(warnings.begin(), selection_warnings.begin(), selection_warnings.end());
   RS_RETURN_IF_ERROR(add_late_output_warnings(urls, outputs, warnings));

@@ -125,28 +125,6 @@ Result<input::UrlExpansion> expand_pinned_url(const proto::JobRequest& request,
   return expansion;
 }
 
-// Reads the tables of any version, also one whose outputs have been vacuumed.
-Result<std::vector<proto::SourceFile>> read_logged_sources(const std::string& pinned_url) {
-  const output::PinnedUrl url = output::split_pinned_url(pinned_url);
-  RS_ASSIGN_OR_RETURN(const auto root_url,
-                      UrlResolver().find_root(storage::get_parent_url(url.text)));
-  if (!root_url || !url.version) return absl::NotFoundError(pinned_url);
-  RS_ASSIGN_OR_RETURN(const OutputSelection selection,
-                      OutputSelection::open(*root_url, url.version));
-  for (const proto::Partition& partition : selection.get_snapshot().partitions()) {
-    const proto::DatasetOutput* const live =
-        find_live_output(partition, get_relative_path(*root_url, url.text));
-    if (live == nullptr || output::format_pin(live->job_id(), live->commit_unix_ms()) != url.pin)
-      continue;
-    std::vector<proto::SourceFile> files;
-    RS_RETURN_IF_ERROR(visit_output_sources(
-        *root_url, partition, *live,
-        [&](const proto::SourceId&, const proto::SourceFile& file) { files.push_back(file); }));
-    return files;
-  }
-  return absl::NotFoundError(pinned_url);
-}
-
 // Returns false if `url` selects nothing in a dataset.
 Result<bool> replace_expansion(const proto::JobRequest& request, const std::string& url,
                                const std::set<std::string>& listed_urls, UrlResolver& resolver,
@@ -215,6 +193,27 @@ Status refuse_stale_outputs(const std::string& url, const std::set<std::string>&
 }
 
 }  // namespace
+
+Result<std::vector<proto::SourceFile>> read_logged_sources(const std::string& pinned_url) {
+  const output::PinnedUrl url = output::split_pinned_url(pinned_url);
+  RS_ASSIGN_OR_RETURN(const auto root_url,
+                      UrlResolver().find_root(storage::get_parent_url(url.text)));
+  if (!root_url || !url.version) return absl::NotFoundError(pinned_url);
+  RS_ASSIGN_OR_RETURN(const OutputSelection selection,
+                      OutputSelection::open(*root_url, url.version));
+  for (const proto::Partition& partition : selection.get_snapshot().partitions()) {
+    const proto::DatasetOutput* const live =
+        find_live_output(partition, get_relative_path(*root_url, url.text));
+    if (live == nullptr || output::format_pin(live->job_id(), live->commit_unix_ms()) != url.pin)
+      continue;
+    std::vector<proto::SourceFile> files;
+    RS_RETURN_IF_ERROR(visit_output_sources(
+        *root_url, partition, *live,
+        [&](const proto::SourceId&, const proto::SourceFile& file) { files.push_back(file); }));
+    return files;
+  }
+  return absl::NotFoundError(pinned_url);
+}
 
 Status resolve_job_input(const proto::JobRequest& request, std::span<const std::string* const> urls,
                          std::span<input::UrlExpansion> expansions) {

@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "input/url_expansion.h"
@@ -15,5 +16,8 @@ namespace rangesort::dataset {
 // live. Makes no request for a URL that has found ordinary files and no output.
 Status resolve_job_input(const proto::JobRequest& request, std::span<const std::string* const> urls,
                          std::span<input::UrlExpansion> expansions);
+
+// An output::LoggedSourceReader. It also takes a version whose outputs have been vacuumed.
+Result<std::vector<proto::SourceFile>> read_logged_sources(const std::string& pinned_url);
 
 }  // namespace rangesort::dataset

@@ -7,7 +7,7 @@
 #include "input/held_files.h"
 #include "input/late_outputs.h"
 #include "output/manifest_warnings.h"
-#include "output/pinned_url.h"
+#include "output/merged_outputs.h"
 #include "output/sources.h"
 #include "proto/file_lists.h"
 #include "proto/input_file.h"
@@ -59,24 +59,12 @@ std::string describe_framing(const proto::RecordFormat& format) {
                      schema->options.no_header ? " with --no-header" : "");
 }
 
-// A merge of pinned outputs refers to their dataset's tables. Those that are gone stay unknown.
 Result<output::OutputSources> read_output_sources(const ListedOutput& output) {
   RS_ASSIGN_OR_RETURN(output::OutputSources sources,
                       output::read_sources(output.url, output.manifest));
-  if (!output.read_logged_sources ||
-      std::ranges::none_of(sources.unknown_urls, output::has_pinned_version))
-    return sources;
-  // A compaction's sources may have been retracted since.
-  if (output.is_in_dataset)
-    sources = {.output_url = output.url, .unknown_urls = {output.pinned_url}};
-  for (const std::string& url : std::exchange(sources.unknown_urls, {})) {
-    Result<std::vector<proto::SourceFile>> files = output.read_logged_sources(url);
-    RS_RETURN_IF_ERROR(keep_outage(files.status()));
-    if (files.ok()) {
-      std::ranges::move(*files, std::back_inserter(sources.files));
-    } else {
-      sources.unknown_urls.push_back(url);
-    }
+  if (output.read_logged_sources) {
+    RS_RETURN_IF_ERROR(
+        output::resolve_logged_sources(output.pinned_url, output.read_logged_sources, sources));
   }
   return sources;
 }

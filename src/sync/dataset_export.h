@@ -1,4 +1,4 @@
-// `dataset export`. See "Close a month" in docs/billing.md.
+// `dataset export`. See "Export and compaction" in docs/datasets.md.
 #pragma once
 
 #include <cstdint>

@@ -321,8 +321,11 @@ class DatasetSync {
       return;
     for (size_t index = 0; index < targets_.size(); ++index) {
       if (targets_[index].is_preparation || !result_.partitions[index].status.ok()) continue;
-      // A merge that fails must not be repeated in each round of a watch.
-      if (options_.is_quick_round && result_.partitions[index].jobs.empty()) continue;
+      // Each merge that fails adds two log entries, so only a new output causes another.
+      const bool may_be_interrupted =
+          !options_.is_quick_round &&
+          dataset::find_open_compaction(get_snapshot(), targets_[index].name) != nullptr;
+      if (result_.partitions[index].jobs.empty() && !may_be_interrupted) continue;
       const int32_t priority = std::max(options_.job.priority, INT32_MIN + 1) - 1;
       const Status status = compact_late_outputs(*log_, cluster_, targets_[index].name, priority);
       if (status.ok()) continue;

@@ -128,6 +128,24 @@ def test_export_refers_to_the_source_tables(cluster, storage):
                 assert dataset.get_file_url(path) in result["error"]["message"]
 
 
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_read_compares_the_sources_of_exports(cluster, storage, is_compacted):
+    cluster.start(1)
+    dataset, parts = create_nights(cluster)
+    if is_compacted:
+        run_merge(dataset, "compact")
+    export_month(dataset)
+    for name in ("day-1", "day-2"):
+        export_month(dataset, "--partition", name, name=f"export-{name}")
+    for paths in (("month", "sorted/day-1"), ("month", "export-day-2")):
+        result = cluster.run_command("read", *map(storage.get_url, paths), expected_status=2)
+        assert result.stdout == b""
+        cluster.run_job(Job(storage, make_scans(), paths, "refused"), expected_status=2)
+    for paths in (("export-day-1", "export-day-2"), ("export-day-1", "sorted/day-2")):
+        result = cluster.run_command("read", *map(storage.get_url, paths), "--strict")
+        check_sorted_content(result.stdout, parts.values())
+
+
 def test_export_refusals(cluster):
     dataset = Dataset(cluster)
     dataset.deliver_file("day-1/a.dat")
@@ -294,6 +312,21 @@ def test_sync_merges_small_late_outputs(cluster, options):
     assert output_counts == [1, 2, 3, 4, 5, 6, 7, 8, 2, 3, 4]
     dataset.withdraw_file("day-1/03.dat")
     dataset.check_records(parts[:3] + parts[4:])
+
+
+def test_idle_sync_does_not_repeat_a_failed_merge(cluster, storage):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    for index in range(9):
+        if index == 8:
+            (path,) = [path for path in storage.list_files("sorted/day-1-late-1") if "part-" in path and ".dat" in path]
+            storage.write_file(path, storage.read_file(path)[::-1])
+        dataset.deliver_file(f"day-1/{index:02}.dat")
+        dataset.run_sync("--verify-bytes", 0)
+    assert count_outputs(dataset) == [9]
+    paths = storage.list_files("sorted/_dataset")
+    dataset.run_sync("--verify-bytes", 0)
+    assert storage.list_files("sorted/_dataset") == paths
 
 
 def test_job_takes_the_pinned_urls_of_a_version(cluster, storage):
