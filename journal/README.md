@@ -32,6 +32,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [dataset-sync](dataset-sync.md): what `dataset sync` decides itself, and what it leaves to a job.
 - [dataset-correction-chains](dataset-correction-chains.md): corrections that meet other changes.
 - [source-column](source-column.md): corrections and withdrawals that cost only their file.
+- [export-and-compaction](export-and-compaction.md): merges of one version of a dataset.
 - [moved-inputs](moved-inputs.md): an input moves only by a declaration.
 - [change-feed](change-feed.md): the change feed, tags, key lists and seeks in `open_table`.
 - [nights-on-the-status-page](nights-on-the-status-page.md): the faults of the status page that an operator found.
@@ -68,6 +69,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [ten-times-the-cluster](ten-times-the-cluster.md): a job's width, and the scheduler's longest events.
 - [idle-time](idle-time.md): where the main job waits on VMs, and dividing the last ranges among hosts.
 - [rebalancing](rebalancing.md): balanced ranges from any sample. Its counting from blocks is **replaced** by rebalancing-at-scale.
+- [external-runs](external-runs.md): merging sorted outputs without maps.
 - [rebalancing-at-scale](rebalancing-at-scale.md): counting from sparse key indexes.
 - [cuts](cuts.md): a range bound inside a block is made cheap, instead of making the sample better.
 
@@ -373,3 +375,6 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [353](bug-353-unadopted-output-called-deleted.md) | Adoption calls an output in the root deleted | fixed |
 | [354](bug-354-inventory-exceeds-worker-memory.md) | A worker that reconnects after mapping many files exceeds its memory | fixed |
 | [355](bug-355-churn-has-no-blocked-reason.md) | A job that keeps losing workers has no `blocked_reason` | fixed |
+| [405](bug-405-long-record-prevents-export.md) | A long text record prevents an export | open |
+| [406](bug-406-repeated-export-after-vacuum.md) | A repeated export fails after a vacuum | open |
+| [407](bug-407-export-read-with-its-night.md) | An export was read together with its own night | fixed |

@@ -319,7 +319,8 @@ def test_idle_sync_does_not_repeat_a_failed_merge(cluster, storage):
     dataset = Dataset(cluster)
     for index in range(9):
         if index == 8:
-            (path,) = [path for path in storage.list_files("sorted/day-1-late-1") if "part-" in path and ".dat" in path]
+            (path,) = [path for path in storage.list_files("sorted/day-1-late-1")
+                       if "part-" in path and ".dat" in path]
             storage.write_file(path, storage.read_file(path)[::-1])
         dataset.deliver_file(f"day-1/{index:02}.dat")
         dataset.run_sync("--verify-bytes", 0)
