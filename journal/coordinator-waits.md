@@ -19,18 +19,21 @@ decide, and neither the scheduler's CPU time nor the number of rounds.
 
 ## Changes
 
-The requests are those of a coordinator behind `bench/latency_proxy.py` at 50 ms, with 1,100 ranges. The other
-figures are calculated for the job on 128 VMs.
+Measured on a busy machine: 1 GB of gzip files, 64 workers, 1,100 ranges, and a coordinator whose requests
+take 50 ms. Old and new alternated three times. None of this was measured on VMs when it was written.
 
-| Change | Gain by itself |
-|---|---|
-| Streams get a sample of 8 MiB, or 40 keys for each window | 8.5 instead of 67 MB arrive |
-| The server compresses a frame that it sends to several sessions | The cuts and the run locations |
-| A proposed cut is the shortest key between two samples, and omits a zero run id and ordinal | Queries |
-| The seal's listing reads no head of a mapped object | 16 requests; 0.08 s |
-| The metadata files are uploaded at once | 2 round trips |
-| The first cleanup deletes what the commit's listing showed, and lists only the names that a publication creates | One listing of the output: about 0.9 s |
-| The plan does not wait if 16 workers joined in a burst that ended before the submission | Up to 0.3 s for a new cluster |
+| Change | Gain by itself | Method |
+|---|---|---|
+| Streams get a sample of 8 MiB, or 40 keys for each window | 8.5 instead of 67 MB arrive at 500 GB | Calculated |
+| The server compresses a frame that it sends to several sessions. A proposed cut is the shortest key between two samples, and omits a zero run id and ordinal. | The coordinator sends 2.6 instead of 4.7 MB | Measured, only together |
+| The seal's listing reads no head of a mapped object, from 65 files | 84 instead of 100 requests; 0.35 and 0.33 instead of 0.43 and 0.46 s from the last map to the first reduce | Two runs, before that threshold |
+| The metadata files are uploaded at once | 2 round trips | Request trace |
+| The first cleanup deletes what the commit's listing showed, and lists only the names that a publication creates | 1 round trip here; a listing of about 0.9 s on the VMs | Request trace; calculated |
+| The last two together | 1.47 (worst 1.51) instead of 1.63 (1.73) s after the read-back | Measured |
+| The plan does not wait if 16 workers joined in a burst that ended before the submission | Planning takes 0.09 (0.11) instead of 0.22 (0.28) s | `bench/main_job.py`, 32 workers on 8 cores |
+
+In that last series, sampling took 0.11 instead of 0.07 s; the cause is unknown. With 50 ms for each request, the first
+map still starts after 1.5 s, which is 28 requests in sequence. Rebalancing still takes its seven rounds.
 
 The cleanup that follows 5 s later still lists everything. So the shortcut is not taken by a coordinator that stops
 with its job, nor if a reduce was running at the commit's check.
