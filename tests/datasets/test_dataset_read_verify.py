@@ -25,6 +25,9 @@ def test_selected_version_is_verified(cluster):
     history.correct_file()
     assert run_verify(history, root)["version"] == history.dataset.get_version()
     run_verify(history, root, "--as-of", history.version, "--output-only")
+    # The log has recorded the file's new content, so its logged totals stand for the old one.
+    assert run_verify(history, root, "--as-of", history.version)["input_absent_file_count"] == 1
+    history.dataset.deliver_file(f"{FIRST}/b.dat")
     run_verify(history, root, "--as-of", history.version, expected_status=1)
 
 

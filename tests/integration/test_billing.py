@@ -44,7 +44,13 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     entry = manifest["ranges"][0]
     dataset = Dataset(cluster, root="nights")
     dataset.deliver_file("2027-03-01/a.dat")
+    dataset.deliver_file("2027-03-01/b.dat")
     dataset.run_sync()
+    dataset.withdraw_file("2027-03-01/b.dat")
+    dataset.run_command("export", "--output", cluster.storage.get_url("export"),
+                        *dataset.get_cluster_options())
+    export = json.loads(cluster.storage.read_file("export/_manifest.json"))
+    validator.validate(export)
     night = json.loads(cluster.storage.read_file("nights/2027-03-01/_manifest.json"))
     validator.validate(night)
     cluster.storage.write_file("text/a.csv", b"k\n1\nx\n")
@@ -53,13 +59,15 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     cluster.run_command("sort", *text_job.get_options(), "--workers", 1)
     text = check_text_output(text_job)
     # late_file_details is absent if it is empty.
-    assert {*manifest, *night, *text, "late_file_details"} == set(schema["properties"]) == {
+    members = {*manifest, *night, *export, *text, "late_file_details"}
+    assert members == set(schema["properties"]) == {
         *schema["required"], "columns", "compression", "omitted_files", "removed_sources",
         "late_file_details", "dataset", *schema["else"]["required"], "record_size",
-        "block_record_count", "format", "block_bytes", "rejected"}
+        "block_record_count", "format", "block_bytes", "rejected", "source_count",
+        "retracted_input", "max_row_bytes"}
     range_schema = schema["$defs"]["range"]
-    assert {*entry, *text["ranges"][0]} == set(range_schema["properties"]) == {
-        *range_schema["required"], "block_digest", "content_bytes"}
+    assert {*entry, *night["ranges"][0], *text["ranges"][0]} == set(range_schema["properties"]) == {
+        *range_schema["required"], "block_digest", "content_bytes", "sources", "key_samples"}
     assert not validator.is_valid({**manifest, "format_version": 1})
     for change in [{"path": "../a"}, {"path": "/a"}, {"checksum": "12"}, {"record_count": 0}]:
         assert not validator.is_valid({**manifest, "ranges": [{**entry, **change}]}), change

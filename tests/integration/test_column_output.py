@@ -115,7 +115,8 @@ def test_dataset_has_late_files_corrections_and_copies_of_ranges(cluster, storag
     dataset.run_sync()
     corrected = deliver_file("a.dat")
     dataset.run_sync("--changed-files", "replace")
-    paths = [path for path in storage.list_files("sorted") if "/part-" in path]
+    paths = [path for path in storage.list_files("sorted")
+             if "/part-" in path and not path.endswith(".sources")]
     assert len(paths) >= 3 and all(storage.read_file(path).startswith(MAGIC) for path in paths)
     storage.write_file("scans/day/copy.dat.rscol", storage.read_file(max(paths)))
     dataset.run_sync(expected_status=4)

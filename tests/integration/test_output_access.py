@@ -175,7 +175,9 @@ def test_former_owner_keeps_access_through_the_acl(cluster):
 
 def test_corrected_output_has_the_access_of_the_one_that_it_supersedes(cluster):
     cluster.start(1)
-    nights, day = Nights(cluster, "--changed-files", "replace", "--retention", "1ms"), "2027-03-01"
+    nights = Nights(cluster, "--changed-files", "replace", "--corrections", "rebuild",
+                    "--retention", "1ms")
+    day = "2027-03-01"
     root = cluster.storage.root / "sorted"
     nights.add_files(f"{day}/a.dat")
     nights.run_sync()
