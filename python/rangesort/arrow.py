@@ -34,9 +34,13 @@ def _stop_generators() -> None:
     """Arrow's threads read ahead even after a query has ended. One that runs Python code while the
     interpreter exits aborts or blocks the process."""
     _is_exiting.set()
-    is_busy = bool(_generators)
-    while is_busy:
-        is_busy = inspect.GEN_RUNNING in map(inspect.getgeneratorstate, list(_generators))
+    last_states = None
+    # A thread that was between two batches at one poll has ended its generator by the next.
+    while _generators:
+        states = [inspect.getgeneratorstate(generator) for generator in list(_generators)]
+        if states == last_states and inspect.GEN_RUNNING not in states:
+            return
+        last_states = states
         time.sleep(EXIT_POLL_SECONDS)
 
 
@@ -66,10 +70,12 @@ def export_batches(schema: pyarrow.Schema,
                    batches: Iterable[pyarrow.RecordBatch]) -> pyarrow.RecordBatchReader:
     """Returns a reader of `batches` that other threads may use until the interpreter exits."""
     def generate_batches() -> Batches:
-        for batch in batches:
-            if _is_exiting.is_set():
-                raise RuntimeError("the interpreter is exiting")
+        iterator = iter(batches)
+        while not _is_exiting.is_set():
+            if (batch := next(iterator, None)) is None:
+                return
             yield batch
+        raise RuntimeError("the interpreter is exiting")
 
     generator = generate_batches()
     _generators.add(generator)
