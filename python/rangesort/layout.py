@@ -48,7 +48,10 @@ def format_key(fields: Sequence[Field], key: Key) -> str:
     values = key if isinstance(key, tuple) else (key,)
     if len(values) > len(fields):
         raise ValueError(f"key={key!r} has more values than field_count={len(fields)}")
-    return ",".join(field.format_value(value) for field, value in zip(fields, values))
+    text = ",".join(field.format_value(value) for field, value in zip(fields, values))
+    if not text:
+        raise ValueError(f"key={key!r} is empty")
+    return text
 
 
 def make_change_name(names: Sequence[str]) -> str:
