@@ -51,8 +51,11 @@ inline std::vector<std::byte> decode_in_every_way(const Payload& payload, std::m
                                         table.get_row(first_row + row_count));
   std::vector<std::byte> part(expected.size());
   const size_t prefix_bytes = 1 + random() % record_size;
-  decode_prefix(payload, first_row, prefix_bytes, part.data(), workspace);
-  RS_CHECK(std::equal(part.data(), part.data() + prefix_bytes, expected.data()));
+  decode_prefixes(payload, first_row, prefix_bytes, {part.data(), record_size, row_count},
+                  workspace);
+  for (size_t offset = 0; offset < part.size(); offset += record_size) {
+    RS_CHECK(std::equal(&part[offset], &part[offset] + prefix_bytes, &expected[offset]));
+  }
   RS_CHECK(decode_records(payload, first_row, {part.data(), record_size, row_count}, workspace));
   RS_CHECK(part == expected);
   if (slice_depth == 0) return records;
