@@ -30,7 +30,7 @@ The target of half the sort's CPU time is missed. In a profile of the workers, e
 
 ## At scale
 
-The cost model gives 2.5 hours for 1.2 PB, stored at 15%, on 250 hosts. With maps and incompressible records it gave 24.8 hours. An output of 22,000 ranges has no room for samples, so searches take 87 minutes and most of 476 million GETs: each cut costs 13 dependent reads in each output, and each sampled key one. With 40,000 ranges instead of 77,500 it takes 3.0 hours. A key index in the checksum files would remove most of these reads.
+The cost model gives 4.3 hours for 1.2 PB of incompressible records on 250 hosts, and gave 24.8 with maps. Files stored at 15% take 2.5 hours. An output of 22,000 ranges has no room for samples, so searches take 87 minutes and most of 476 million GETs: each cut costs 13 dependent reads in each output, and each sampled key one. With 40,000 ranges instead of 77,500, those take 3.0 hours. A key index in the checksum files would remove most of these reads.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@ import pytest
 
 from support.checker import check_no_output, check_output
 from support.gated_job import RECORD_COUNT, GatedJob
-from support.outputs import damage_range
+from support.outputs import convert_to_release_1_0, damage_range
 from support.records import Job, create_job, make_records, write_records
 
 LAST_FILE = "input/scans-000003.dat"
@@ -104,8 +104,9 @@ def test_map_rerun_detects_a_change_that_keeps_size_and_modification_time(cluste
 
 
 @pytest.mark.all_storages
-@pytest.mark.parametrize("damaged_index, range_index", [(0, 0), (0, -1), (1, -1)])
-def test_corrupt_output_used_as_input_fails_the_job(cluster, damaged_index, range_index):
+@pytest.mark.parametrize("damaged_index, range_index, is_mapped", [
+    (0, 0, True), (0, -1, False), (1, -1, True), (1, -1, False)])
+def test_corrupt_output_used_as_input_fails_the_job(cluster, damaged_index, range_index, is_mapped):
     storage = cluster.storage
     records = make_records(100_000)
     write_records(storage, "early", records[:1])
@@ -120,12 +121,14 @@ def test_corrupt_output_used_as_input_fails_the_job(cluster, damaged_index, rang
     path = f"{damaged_job.output}/{check_output(damaged_job)['ranges'][range_index]['path']}"
     content = storage.read_file(path)
     damage_range(damaged_job, range_index, "corrupt")
+    if is_mapped:
+        convert_to_release_1_0(damaged_job)
 
     job = Job(storage, records, ("early", "old-*", "late"))
     failed = cluster.run_job(job, expected_status=1)
     assert failed["error"]["code"] == "input_corrupt"
     assert failed["error"]["path"] == storage.get_url(damaged_job.output)
-    assert failed["reduces"]["attempts"] == 0
+    assert (failed["reduces"]["attempts"] == 0) == is_mapped
     check_no_output(job)
 
     storage.write_file(path, content)
