@@ -96,3 +96,9 @@ workers, in ranges of 47 MB, of about 8,500 in all:
 
 That leaves 4%. The totals of equal runs differ by more than this, because the kernel's zeroing of
 new pages takes between 90 and 2,200 samples. We first took that for a cost of the writer.
+
+## Incompressible records
+
+As of release 2.0; from `docs/formats.md`.
+
+After 1 MiB that does not compress, up to 256 MiB are stored uncompressed, which adds 0.01%. The stored bytes may therefore depend on the workers' memory. They also depend on the processor.

@@ -61,3 +61,26 @@ As of release 2.0; from `docs/storage.md`.
 A write that takes over 3 s lets a standby take over once. The replaced leader then extends its own takeover timeout by three times that duration, or at most 1 s for each 64 KiB written. The extension ends once the successor has written those records, or 15 minutes after its own duration.
 
 A corrupt, newer or missing file stops the coordinator, which names it. A running leader instead writes a snapshot before it confirms the next submission or cancellation. If all files vanish from a POSIX directory, it waits for them. A coordinator that starts without any file begins an empty log, unless it expects a cluster id.
+
+## Further faults, with their effects and tests
+
+As of release 2.0; from `docs/fault-tolerance.md`.
+
+- Pause, without a standby: No worker is declared lost. Test: `test_paused_coordinator_does_not_blame_its_workers`
+- Log append fails: It is retried. Test: `test_failed_log_append_is_retried`
+- The store stalls: The append waits, and so does the commit. Test: `test_stalled_log_write_is_not_abandoned`
+- The backup has a job that was cancelled since: It publishes nothing if it writes a dataset, or with `--restored`. Test: `test_restored_state_does_not_publish_a_job_that_was_cancelled_after_the_backup`
+- The state's mount is absent: A restarted coordinator waits too. Test: `test_absent_state_mount_loses_no_job`
+- Some log files are deleted: The leader writes a snapshot before it accepts a job. Test: `test_job_that_is_accepted_after_a_deletion_of_log_files_survives_a_restart`
+- An input's or output's mount is absent: The job waits for 15 minutes, and keeps its work if it then fails. Test: `test_absent_mounts.py`
+- S3 leaves an upload unanswered: It is sent again, usually after 15 s. Test: `test_stalled_upload_is_sent_again`
+- Storage corrupts a range before the commit: It is recomputed after three failed reads, which take 90 s on MinIO. Test: `test_damaged_ranges.py`
+- S3: a manifest is moved, and its URL reused: Its files are kept. Test: `test_cleanup_keeps_the_files_of_a_moved_manifest_when_another_job_takes_its_url`
+- S3: a manifest is moved, and an earlier state restored: Its files are kept. Test: `test_files_of_a_moved_manifest_are_kept`
+- A foreign file is in the output after a takeover during the commit: `commit_unknown`. The job keeps its input. Test: `test_commit_that_an_old_leader_can_publish_takes_no_other_input`
+- A dataset's transaction is aborted during the commit: `transaction_aborted`, unless the manifest was first. The job keeps its ranges. On S3 they stay after a cancellation too, because their manifest may have been moved. Test: `test_old_leader_does_not_publish_an_aborted_transaction`, `test_manifest_upload.py`
+- A dataset's log is unreadable after a takeover during the commit: `commit_unknown`. The job keeps its ranges. Test: `test_damaged_log_discards_no_decided_range`
+- Another job publishes the output during a takeover in the commit: `output_exists`. The old leader publishes nothing, even once that output is deleted. Test: `test_commit_takeover.py`
+- S3: an old leader's manifest lists a revoked range, or a deleted file: `output_exists`: `test_stale_manifest_that_lists_a_revoked_range_fails_the_job`, `test_manifest_of_deleted_metadata_is_no_success`
+- S3: an old leader resumes after the output was deleted: It writes no manifest, even by a request that is already on its way. Test: `test_old_leader_writes_no_manifest_into_a_deleted_output`, `test_manifest_upload.py`
+- Commit rejected: The job fails, and can be resumed. Test: `test_job_whose_publication_was_rejected_can_be_discarded`

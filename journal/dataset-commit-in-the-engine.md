@@ -48,3 +48,25 @@ Not modelled: POSIX publication, a second cluster's coordinator, expiry, vacuum 
 
 A revision did not get the access rules of the output that it superseded, so a correction made a restricted night
 readable. A job alerted for late files that its dataset had sorted since.
+
+## The protocol
+
+As of release 2.0; from `docs/architecture.md`.
+
+`OutputCommit` starts in `preparing` under every leader. Each storage operation first looks for the job's own manifest. After a decision, that must list the accepted files. Without one, the log was restored from a backup, and the job's record is rebuilt from the manifest.
+
+A job with a commit record cannot be cancelled. The record is withdrawn only once no publication can still succeed: after a rejection of the only one, or after its publishers are stopped. That happens if the output holds another manifest, if the job's transaction was aborted, or on POSIX if a range is lost.
+
+Each leader creates a *permit*, `.permit-EPOCH_ID` in the staging directory, before it logs a decision. To publish, it creates its assembly directory (POSIX) or its upload of the manifest (S3), and then checks the permit. To stop publishers, a leader deletes all permits, discards all assemblies or aborts all uploads, and reads the manifest last. If that fails, the record stays, and the job ends with `commit_unknown`. Every cancellation stops publishers first, because a restored state may lack the record.
+
+| When | Step |
+|---|---|
+| Each listing | Files whose URL and version the log knows are dropped unread. |
+| Before the seal | `claim` records the job's digests. The job drops the files that are copies or conflict, keeps its other runs, and claims again. With nothing left, it ends as `cancelled`, without an output. |
+| After each new permit | `renew` confirms that the transaction is open, and that its claim has the output's totals. |
+| After the manifest | `commit`. Only then does the job succeed. |
+| Cancellation, expiry | `abort`, unless the dataset was deleted or replaced. Beneath an absent mount, the cleanup waits. |
+
+To abort, any writer stops the job's publishers, reads the manifest, and appends `abort`, or `commit` if it has found one. A `renew` in between makes it start again. So either the permit is deleted, or the renewal sees the abort: an aborted job never publishes, and every published output is committed. The job fails with `transaction_aborted`, and keeps its runs and ranges for the next transaction. Its cleanup deletes the files of every decision that the log has not committed and no longer can.
+
+Each record keeps its source index through the runs, and reducers write the source column. A retraction is then a part of a claim and its commit. The snapshot lists each output's retracted indexes and their totals; readers omit those records.

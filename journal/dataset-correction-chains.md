@@ -22,3 +22,13 @@ Single experiments led to these rules:
 A copy that an overlapping correction has covered stays skipped after any later correction. That was judged right: its content was declared wrong, and a second correction does not make it right again.
 
 A further 51 runs paused a correction or a withdrawal before the claim, after the renewal and before the commit, beside a copy in another night, an abort, an expiry, a takeover, a revert, `cancel`, and a lost or restored state. Those, and a root that was read-only or full at nine sizes, showed no wrong version.
+
+## Exact rules for aliases
+
+As of release 2.0; from `docs/datasets.md`.
+
+If a replaced file has an alias that is still listed, or one in another partition, the old content stays, unless the new content overlaps it. If that alias is in another partition and is replaced too, and the old content needs a rebuild, one version removes it, and a later one adds the new. An alias whose new content overlaps another partition's unchanged file is pending as `overlapping`.
+
+A rebuild of a deleted output keeps its name, and takes corrected files.
+
+- `withdraw --file URL... [--partition GLOB] [--dry-run]`: Removes these files' records, also if the files are gone, and names their copies. A URL that several partitions have sorted needs `--partition`. Runs its jobs as `sync` does, one version for each partition. If another file of those outputs has changed, add `--changed-files replace`.

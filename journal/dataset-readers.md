@@ -41,3 +41,12 @@ A model reviewer found these, each with exit status 0:
 - An adoption between two shards moved their boundaries if a late output had lost its night. A URL that was pinned without a version now keeps the rule of names.
 
 A gateway's own 404 for the log still fails the read of a standalone output. An adopted output has the same manifest, and a gateway without a backend gives the same reply.
+
+## Shards and warnings
+
+As of release 2.0; from `docs/billing.md`.
+
+Divide work by shard, not by file. A parcel can span range files, but a shard never divides a value of the first key field, even if both spaces and NUL bytes pad it. Shards 0 to N−1 hold each record exactly once. They have about equal sizes, but some may be empty next to a very large parcel. Only each partition's first output counts towards the sizes, so a late output moves no record to another shard.
+
+- `may lack the records of late_files`: Files arrived during the job, or were copied. A merged read does not warn if another output holds exactly the listed version.
+- `may be incomplete`: The input could not be listed at the commit, files were removed after they were read, or the search for late outputs failed.

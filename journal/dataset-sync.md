@@ -52,3 +52,36 @@ The coordinator's memory for each file of a first output, against 950 bytes for 
 Classifying in chunks would reach 1 KiB, but would read the 31 neighbours' tables once for each chunk.
 
 A partition with a pending file that has a digest reads those tables at each sync, even after an acknowledgement. That was not measured.
+
+## Exact rules of sync and the nightly command
+
+As of release 2.0; from `docs/datasets.md`.
+
+- `--verify-bytes SIZE`: How much of the earlier outputs to read, from a random position; default 256 MiB, or down to 16 MiB within an hour of the last version. The sizes of all their files are checked.
+
+With `--watch 10s`, a sync starts every 10 s, or when the previous one has ended, and prints only what is new. No failure ends the command, except a refusal of its options or an absent input root at the start. A partition whose job fails is retried when its input changes, and else after delays that double up to 5 minutes. Earlier outputs are checked once an hour. SIGINT or SIGTERM ends the command with exit status 0; a cluster finishes the running job.
+
+- `{partition}`: A name, or part of one, unless it is hidden, excluded or an unfinished upload
+
+`--input` may repeat. An input without a placeholder belongs to the newest selected partition; there, a name that another partition has used is a new file. Two `--output` templates in one root are separate series, which share no files. A read of both is refused if they hold a file twice.
+
+An absent or empty partition directory counts as archived. An absent directory above the first placeholder, or a lost mount, gives exit status 3.
+
+- Input URLs, `--exclude`, `--include`, `--allow-overlap`, `--require-checksums`: The recorded ones and the command's. These are then recorded too; a new `--exclude` only if it skips a file or the partition is named.
+
+A command that names a partition last, with another key, record size, header or trailer, is refused. The log has each URL of an `--input-list`, so prefer directories for thousands of files.
+
+`--duplicate-files keep` sorts aliases, claimed and overlapping files. `--allow-overlap GLOB` sorts overlapping ones. A partition that has only aliases or excluded files gets an empty output.
+
+- `unrepaired`: that file lacks the omitted one's first records or, if none was readable, is an alias: A file of that name has them, or a checksum file confirms it
+
+Removing a file ends no entry but `late` and `unlisted`. `dataset acknowledge` ends any but `damaged`, and does not protect a changed file from `--changed-files replace`. `--exclude` ends those of the files that it matches. A pending file is read again only after it changes, or if it was unreadable.
+
+- `expire --partition GLOB [--dry-run]`: Ends partitions for good. Their files stay known. One that was never sorted gives up its present files.
+- The date, `YYYY-MM-DD`, becomes `{date}` in both URLs and in any further `--input` or `--input-list`. Directories such as `2027`, `2027-03`, `2027/03/01` or `year=2027/month=3` follow it, unless the recorded nights show that they are constant.
+- The root is the nearest directory above the output that has a log, or else has no date.
+- It covers all existing nights, and starts none after its own. It rebuilds its own night's deleted outputs. With `--prepare` it touches only that night.
+- Patterns of `--exclude`, `--include` and `--allow-overlap` on the command line apply to its own night; those of the configuration file to all. Another night keeps copies only if it had `--duplicate-files keep` too.
+- An existing night accepts another input directory beside a recorded one, after a declaration, or if that has one of its files.
+- If either URL lacks the date, the command covers only that output, and skips no file that another has.
+- It prints the status of the night's first job as JSON, with the files that the night lacks now, and with the JSON of `sync` in `dataset`. On a repeat, the counters and times are 0.

@@ -34,3 +34,20 @@ Defaults follow the lowest memory limit and CPU quota of the process's cgroup (v
 An explicit `--memory` is used as given, with a warning if it exceeds the limit.
 
 - Workers run under systemd's `SystemCallFilter=@system-service`.
+
+## Details of the commands
+
+As of release 2.0; from `docs/commands.md`.
+
+- Running: Waits for it, unless the job accepts more by `--max-bad-files`, `--max-bad-records`, `--include`, `--allow-overlap` or a missing `--require-checksums`
+
+A job that has begun to write ranges keeps them, and its `--ranges`, if its files are unchanged and its omitted files are still bad. New files are then late.
+
+State, logs and default scratch are in `.rangesort-sort-HASH` beside the output. For an output on S3, that directory is in `$TMPDIR` or `/var/tmp`, and sorts to one URL on different stores run one after the other. It remains after a failure or an interruption, so that the command can resume. `--restart` discards it, as is needed to change the key. With a `--memory` that is too low for its plan, the job keeps its runs. It keeps its written ranges too if a worker can still merge them, or if no new plan is possible (`plan_impossible`).
+
+- `--retain-failed DURATION`: How long a failed or prepared job's work is kept; default 48h. A prepared job is then `cancelled`. Workers keep runs for a day longer, and at least 72h. A failed job loses its runs earlier if another job needs their scratch.
+
+Waits for its `--coordinator`, and runs until it is drained or receives SIGTERM. Workers may share a `--scratch`: each takes a free subdirectory, first one with runs of its cluster, and never one with those of another. If the subdirectory was last used with another `--coordinator` or host name, the worker asks the leader first. It serves its runs on a free port of the address through which it reaches the coordinator. `--listen HOST:PORT` changes that address. `--advertise HOST:PORT` is the one that other workers connect to.
+
+- `cancel JOB_ID`: Deletes an unfinished or failed job's work. Fails once the output may be committed, or while the output's storage cannot confirm that no request will publish it.: `STATUS`
+- `--input URL...`: Default: the files that the job read; in a dataset, an archived one counts with its recorded totals. The job's options apply. Files are matched by content, so they may have moved. A further copy is ignored unless the job kept copies, and so is a file that the dataset has recorded elsewhere. The input must not include the output. For a standalone output, keep the order of the URLs and the paths below them, which identify its omitted files.

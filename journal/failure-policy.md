@@ -166,3 +166,55 @@ instead of 5%. `slow-disks-with-stream` went from 7 reruns to none, and `stalled
 **Slowness on most workers** is still never escaped. In seed 406557, three of four disks stayed 20 times
 slower, and moving everything to the fourth would have been faster. Comparing with the fastest holder
 would make the second cause above far more common.
+
+## All rules
+
+As of release 2.0; from `docs/fault-tolerance.md`.
+
+| Evidence | Work is at risk | Work is lost |
+|---|---|---|
+| The session closes | | At once |
+| No heartbeat, or only for under 0.8 s at a time | After 2 s | After 6 s |
+| Absent after a takeover | | After 6 s, once no worker has arrived for 2.5 s |
+| Reducers cannot reach a holder | After 3 s | After 6 s |
+| Most reduces wait, and a saturated holder serves under a fifth of the median rate | After 5 s: it is *slow* | After 30 s without a byte |
+| An attempt takes over 2 s and 1.5 times the median | Once no task is queued | After 30 s and four medians without progress |
+| A sole attempt needs another 30 s, and there is no median or its task has five times the median size | After 30 s, for a 10 s trial | |
+
+- Lost work is always redone.
+- Work at risk is redone once, if that should be faster than waiting. This takes at most 5% of the input, or two tasks, and never fails the job.
+- Until its size is known, a compressed file takes half of that budget. If its worker or host has a `problem`, it counts as the largest task.
+- A draining holder's runs move once each, outside that budget. So do a slow holder's, once it is 4 s behind the pace of the map phase.
+- Runs also move if the cluster has at least tripled since the first map, and reducers would wait much longer for the old hosts than reruns take (`runs_spread`).
+- A holder is also slow if a rebalancing query and its disk probe both take 5 s. Writing back a rerun is not slowness, and the earlier rate of an idle holder is no evidence.
+- Maps avoid a slow holder for 60 s, even after a takeover. Reruns also avoid a worker whose disk probe is late.
+- A stall or a cut on most workers counts against none for 5 minutes. Slowness on most workers never does.
+- Late heartbeats on most workers raise the 2 s and 6 s up to threefold. A silent session closes after 20 s.
+- Reruns avoid the hosts of slow or unreachable workers, unless those hosts have most workers.
+- A failed connection counts against the end with more of them, or else the reducer.
+- After three rebalancing queries that fail other than by a timeout, a holder's runs are recomputed.
+- An attempt *hangs* if it is stalled, or has not ended 30 s after its abort. No task waits for its slot. A job fails, omits a file or is planned again for lack of that worker only after 5 minutes. No plan counts on a draining worker.
+- Runs that cannot be read for a timeout, an absent mount or a lack of descriptors are lost after 30 s, or 5 minutes if most workers are affected. A job that continues meanwhile waits likewise, but 10 s for a minority of the workers or of the runs. A map whose scratch times out or is absent, and that no worker can run, fails the job after 5 minutes.
+- A worker whose disk probe has taken 30 s is the last choice for maps. If its runs count as lost, they stay so until the disk answers.
+- A shortage of memory or scratch fails a job after 30 s. Each worker that joins meanwhile restarts that time once. Time without any worker, and a pause of the coordinator, do not count.
+- A worker that reports less scratch than a run gets one map at a time. Once a map fits nowhere, it tries again when it has more space, or after 30 s.
+- If scratch is full or failing on the large workers, the job is planned again for the smaller ones. If it has ranges, it first waits 15 minutes.
+- If the last runs of raw input fit on no worker, but on all together, their maps are halved (`maps_divided`).
+- Runs of bad files, and of jobs that the state lacks, are deleted once a map finds no space.
+- Unwritable output fails a job only after three hosts, or all, have tried.
+- After 30 s without progress of any task, `blocked_reason` names the task that the job waits for. It also reports workers that are lost faster than their runs are recomputed.
+
+## Further faults of workers, with their effects and tests
+
+As of release 2.0; from `docs/fault-tolerance.md`.
+
+- The holder of a compressed file is lost: All workers recompute parts of it at once. Test: `test_run_recovery.py`
+- Restart with a torn or old disk: Only matching runs count. Test: `test_restart_at_the_same_address_without_valid_runs`
+- Cut off from the coordinator: As a pause: `test_worker_is_cut_off_from_the_coordinator`
+- A reducer reaches no holder: Its ranges move. Test: `test_reducer_that_reaches_no_holder_is_replaced_and_no_map_reruns`
+- All workers are slow: No map reruns. Test: `test_stall_on_every_worker_reruns_no_map`
+- Loopback address among several hosts: It gets no maps. Test: `test_unreachable_peers.py`
+- Connections reset: Workers reconnect. Test: `test_every_connection_is_reset`
+- One disk hangs: Its tasks move, and `workers` shows a `problem`. Test: `HungWorkerTest` (unit test)
+- One of a worker's disks fails: It uses the others. After a write error, that disk is the last choice for 6 h. Test: `test_scratch_disks.py`
+- Scratch files left by a crash: Deleted at the worker's start, or with their job: `test_no_scratch_file_outlives_its_job`

@@ -48,3 +48,9 @@ A profile of the reduce phase is flat: tunnels and their kernel workers 31%, Min
 calls 15%, our code 12%, idle 12%. The 49 million slices have 2 KB each when compressed. Listing,
 sampling, five rebalancing rounds and the commit take about 17 s in which the links are idle. More
 memory per worker would shrink all of these, because it divides both runs and windows.
+
+## The rule
+
+As of release 2.0; from `docs/architecture.md`.
+
+Each batch costs one request per holder. From 64 workers, maps therefore go only to as many workers of a host as it has CPUs. Reduces prefer its other workers. At most 1,024 hosts map while their scratch suffices, and as many reduce.

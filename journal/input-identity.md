@@ -75,3 +75,16 @@ previous write kept their versions. In 5 of 12 runs the job then succeeded with 
 sshfs also answers listings from a cache for 20 s. With it, a mapped file that was renamed over an unmapped one
 failed the job as a duplicate, and a new file went unreported, as one does that arrives after the job.
 [The audit in real environments](audit-of-environments.md) has the fix.
+
+## Changes of the input, with their effects and tests
+
+As of release 2.0; from `docs/fault-tolerance.md`.
+
+- A recent POSIX file changes during the maps, but keeps its version: A second read shows it, and it is mapped again. Test: `test_second_read.py`
+- Same bytes: sent again, `chmod`, `touch`: The file is read once more. Test: `test_equal_content_after_the_maps_costs_one_read_of_the_file`
+- Other content, before the seal or a resumption: That file is mapped again. Test: `test_failed_job_resumes_with_the_current_content`
+- Other content or a new file, after the seal: Listed in `changed_files` or `late_files`: `test_manifest_names_input_that_the_output_lacks`
+- A lost run's file has changed: The job sorts the new content. Test: `test_map_rerun_detects_a_change_that_keeps_size_and_modification_time`
+- The listing for late files is slow, or stalls: The commit waits. After 10 s the job has a `blocked_reason`, and can be suspended. Test: `test_stalled_listing_only_delays_the_commit`
+- That listing is refused, or has not succeeded after 15 minutes: `input_warning`: `test_manifest_says_that_the_last_listing_failed`
+- A finished job is submitted with other content: It is refused. Test: `test_finished_job_is_compared_with_its_input_by_content`

@@ -42,3 +42,22 @@ All outputs were right. It did not try the timers.
 | The build called itself 1.1.0. | 1.2.0 |
 | `--help` of the script had one line; `verify` said "not read". | Reworded |
 | "map 42%" of a prepared job is the whole job's progress. | None |
+
+## Release 2.0: 31,000 words again
+
+Each fix had added its exception to a sentence. The goal was 18,000 words by `wc -w`. The result is
+21,900, of which `performance.md` and `known-issues.md`, which were not rewritten, have 2,900.
+
+| Text | Choice | Why |
+|---|---|---|
+| Tables of options | Names by topic, and only what `--help` lacks | Two descriptions of each option |
+| Scheduler thresholds, protocol steps, and exact matching rules | The last sections of the entries that own them, marked "As of release 2.0" | A user acts on the error message, which names the remedy. |
+| Tests of rare faults | Likewise | The page keeps the faults that an operator meets. |
+| Earlier releases | Only "Upgrading" in `installation.md` | They were on nine pages. |
+| Stored formats, over 3,000 words | Kept | Nothing else specifies them. |
+
+The goal is missed because the rest is formats, limits, guarantees and remedies. Writing tables as
+lists would have lowered the count, since `wc` counts each `|`, and changed nothing for a reader.
+
+A script looked up each code span of the manual in the source. It found one message of the runbook
+that the program no longer prints. The state's format version was given as 4, and is 5.

@@ -51,3 +51,13 @@ A model tester's 41 user scenarios found three more:
 | A symbolic link at the old path made each late file "named twice". | A recorded input that resolves to another input is not listed. |
 
 Twice, the oracle was wrong: a depot had archived a file, and its undeclared former directory still listed it. That file keeps its content alive, as any listed copy does. The sequences now archive a depot's former directories too.
+
+## Exact rules
+
+As of release 2.0; from `docs/datasets.md`.
+
+A partition's earlier input URLs are still listed. Other partitions' files below a template that the command no longer names are pending as `unlisted`. Unchanged files under new URLs are aliases. A file is pending as `ambiguous` if another directory has its relative path with other content, or its old content. Declare what happened; the warning has both commands:
+
+After a move, the files recorded so far have their history under the new URL, and other content there is a change. Unchanged files at the old URL are ignored.
+
+Equal names in separate inputs are different files. Inputs are also separate for a partition if one command named them when it, or an earlier partition, was first sorted, unless their move was declared before, or one is a template that was added later.

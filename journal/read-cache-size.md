@@ -60,3 +60,11 @@ bytes, and wall times within 7% in single runs.
 - Ranges of two batches read incompressible runs two to three times. The seal now divides them:
   [read-cache-probes.md](read-cache-probes.md).
 - Exact rebalancing of 2,000 ranges of 4 MB read uncached runs four times, before and after.
+
+## Serving and memory
+
+As of release 2.0; from `docs/architecture.md`.
+
+A holder answers at once if the slices are cached. Other requests wait in the *sweep*, which takes them in key order. That is file order in every run, so one read of up to 2 MiB serves many reducers. A run that the page cache lacks is read with `O_DIRECT` into the worker's own read cache, which borrows up to 256 MiB of an idle arena.
+
+- I7: Peak RSS is at most `--memory` plus 32 MiB. Of the data buffers, only 8 MiB of read cache, 6 MiB of cuts and at most 4 MiB of index cache are outside `--memory`.

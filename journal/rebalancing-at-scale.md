@@ -136,3 +136,11 @@ the first query. One run each; the figure is the part of the runs that was read.
 - Limits: beyond about 400 MB on a worker of 16 MiB, indexes of 3 to 5% are read from disk. So are
   those of a restarted worker. A value within the error of the limit still costs an exact round.
   Large indexes are read in each round, so they need page cache: 0.1% of the runs at 40 TB.
+
+## Limits of the balance
+
+As of release 2.0; from `docs/formats.md`.
+
+No range exceeds 1.1 times the mean, for any keys, given at least 10,000 records per range. With fewer, a range exceeds the mean by at most 1,000 records and at most twofold. These limits rest on estimates, each of which is wrong with a probability below 10⁻¹². That could fail a job or enlarge a range, but not change the records. A merge balances its input's records, including retracted ones.
+
+A boundary divides a value of the first key field only if moving it would break that limit or empty a range. Hundreds of values of half a range each can cause more divisions than the minimum.

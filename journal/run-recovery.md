@@ -96,3 +96,13 @@ checker missed the deletion of partial copies by a brief unsealing; it now count
 more stream seeds passed. The other two run no segment and store no partial copy, and are not fixed. In stream seed
 63001205, two backups of underestimated streams and two of reduces exceed the budget, as in bug 118. In 63100248, a file
 vanishes while a repeated command compares it, and the checker does not expect the refusal.
+
+## Summary
+
+As of release 2.0; from `docs/architecture.md`.
+
+A map reports where its runs start, each with a decoder checkpoint (gzip) or a frame (zstd). The leader keeps 64 MiB of these in memory, evenly spaced, and never logs them. They divide a lost stream into *segments*, which all workers map at once. The run names prove the result, and after any failure the whole split is read instead. So is a stream of text or of one zstd frame, and any stream after a takeover.
+
+Once the first half of the ranges is accepted, a rerun of fixed-width records stores a *partial copy*, without the keys before the first unaccepted range. It is deleted and recomputed if the job needs them again.
+
+With run storage, a run may have an *object*: a copy of its file, in parts with new names, which the log records. A worker that *attaches* it is a holder like any other, and fills its read cache from the store. That replaces the rerun unless it fails.

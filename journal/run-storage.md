@@ -117,3 +117,13 @@ seeds were not run, for lack of processor time.
 - A stream is one map, and must fit in a worker's lifetime. Chunks of a third pass still need scratch.
 - A read that misses the cache can block a serving thread for the 30 s of the storage's retries.
 - A holder of many runs has small reads, since they share its read cache. Nothing was measured on separate machines.
+
+## When runs are stored
+
+As of release 2.0; from `docs/fault-tolerance.md`.
+
+- Workers were lost at least 1 s apart, and at that rate half of all will be before the job ends: All workers upload their runs. Repeating the command can add the option to a running job.
+
+Any worker can serve such a run at once, from large reads into its memory. A run that is damaged, absent, or unreadable for 6 s is recomputed. An outage or a full run storage costs only time while scratch suffices; `run_storage_failed` events name the error.
+
+The job's cleanup deletes its `_runs-JOB_ID` directory, and does so again for late writes. A worker that is cut off, writes and never returns can leave objects, so give the prefix an expiry rule beyond `--retain-failed`.

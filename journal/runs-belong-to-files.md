@@ -82,3 +82,12 @@ input. A stale manifest would list a missing file either way.
 
 **Old logs are replayed by their old rules**, and the first new leader logs one converted record for
 each job. Converting at each replay would have made the conversion part of the format.
+
+## Rules for a changed input
+
+As of release 2.0; from `docs/architecture.md`.
+
+- A split with other versions is read again. Only runs with new names are stored.
+- A stream's runs are provisional until a map has verified its trailer.
+- After the seal, a rerun must reproduce its runs' names. Otherwise the job is unsealed.
+- A job that is sealed again with the same run names keeps its ranges.

@@ -48,3 +48,41 @@ output. We changed the scheduler for each, not the checks.
 | 116682 | One run was deleted 16 times during a job that kept advancing, and the job failed. | Losses count only since the last accepted range. |
 | 151901 | Most workers were slow. The one holder that may be degraded stayed so, and the others' runs were never copied. | The limit applies per minute. |
 | 153417 | A replaced leader that was not yet fenced reran the map of a worker that had joined its successor. | It assigns nothing until its record of that loss is durable. |
+
+## Phases and job states
+
+As of release 2.0; from `docs/architecture.md`.
+
+- Batch: Up to 16 adjacent windows, and 4 GiB, that a reducer fetches together
+- Unit: What ordinals and windows count: a record of fixed width, or a byte of a *row*, which is a text record with its key (`src/sort/record_format.h`)
+
+1. **Plan.** The coordinator pins each file's version, and divides the files into splits. Beyond 20,000 splits, or 256 for each worker, tasks get more memory, up to 4 GiB.
+2. **Sample.** Workers sample keys, whose quantiles become cuts. Poor cuts cost time, never balance.
+3. **Map.** Each map sorts its split into runs, largest split first. A part of a text file guesses where its first record starts, and is read again unless its predecessor ended there.
+4. **Rebalance.** Holders estimate the records between cuts from each run's sparse key index. The coordinator moves cuts until every range and window fits, allowing for the estimates' error. Where that error may divide a parcel, it counts exactly.
+5. **Seal.** Meanwhile, a new listing confirms the input's versions, and a job of a dataset claims its files. Before both steps, workers read recently changed POSIX files again and compare their digests.
+6. **Reduce.** A reducer fetches each batch with one request per holder, and merges it into a file private to its attempt. The last ranges go to hosts in proportion to their speed.
+7. **Commit.** Workers read every range back and compare a hash of its stored bytes; idle hosts begin during the last reduces. The coordinator checks count, checksum and order, logs its decision, and publishes.
+
+```mermaid
+stateDiagram-v2
+  [*] --> queued: submit
+  queued --> running
+  state running {
+    plan --> sample: new plan
+    plan --> map: plan kept
+    sample --> map: cuts logged
+    map --> rebalance: every split read
+    rebalance --> plan: input changed
+    rebalance --> reduce: sealed
+    reduce --> map: a run cannot be reproduced
+    reduce --> commit: every range accepted
+    commit --> reduce: range revoked
+  }
+  running --> queued: higher priority
+  running --> prepared: every split read
+  running --> succeeded: manifest durable
+  running --> failed
+  prepared --> queued: same command
+  failed --> queued: same command
+```

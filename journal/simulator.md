@@ -437,3 +437,19 @@ wrong output and no timeout, and 12 failures.
 | 15039451, 15059807 | Budget | The checker's; corrected in 21bd65a |
 | 15039247, 15070695, 15071484, 15076068 | Budget | [Four causes](budget-seeds.md#seeds-from-18000000), all fixed |
 | 15069759, 15071286, 15097515 | 1% limit, by one rerun | The rerun of a deleted run became overdue during a general overload, and got a backup. One late attempt is no majority. The first two also fail on 61e9e48. [They stay](budget-seeds.md#seeds-from-18000000). |
+
+## What it checks
+
+As of release 2.0; from `docs/testing.md`.
+
+- The invariants and balance, at every write and reply.
+- With `--dataset`, D1, D3 and D4 and that no aborted job publishes. Up to three partitions share one input and the real log, while files change and transactions are aborted.
+- That an output reports every file that it lacks, while files change.
+- Completion and cleanup, once the faults stop. A job has 900 s, plus the seeks of its slices on the slowest disk.
+- That a job without progress for 60 s has a `blocked_reason`.
+- That each repeated attempt follows a modelled loss, or fits the budget.
+- That faults on all workers alike cause no takeover, and rerun at most 1% of the maps.
+
+A run that exceeds the time limit or the budget continues, so that its output is checked too.
+
+`--capacity-faults` adds disks that hang permanently on up to half of the workers, files that only the large workers can decode, and drains of those workers. `--streams` sorts a few compressed files of several runs each. `--merges` takes sorted files as earlier outputs. `--preemptions` keeps replacing workers and racks under a job with run storage, which must finish meanwhile.
