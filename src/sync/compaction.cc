@@ -99,7 +99,7 @@ class PartitionCompaction {
     const Result<proto::JobRequest> request = make_request(open);
     console::print_notice(fmt::format("partition={}: merging output_count={} into output={}", name_,
                                       open.superseded_paths_size(), get_output_url(open)));
-    const Status status = request.ok() ? run_job(cluster_, *request).status : request.status();
+    Status status = request.ok() ? run_job(cluster_, *request).status : request.status();
     if (is_unknown(status)) {
       // Local processes end with this command.
       if (cluster_.is_local())

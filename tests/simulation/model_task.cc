@@ -427,7 +427,7 @@ Status ModelTask::check_scratch_space(uint64_t size_bytes) {
 }
 
 Status ModelTask::check_run_storage() {
-  const Status status = world_.run_storage.check_write(worker_);
+  Status status = world_.run_storage.check_write(worker_);
   if (status.ok()) return status;
   result_.mutable_failure()->set_is_of_run_storage(true);
   return fail_task(absl::IsUnavailable(status) ? proto::TaskFailure::STORAGE_UNAVAILABLE
