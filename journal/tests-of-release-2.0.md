@@ -26,7 +26,7 @@ The seeded jobs (J) add damaged runs and staged ranges, changed input, record si
 | Damage to a dataset's metadata gives no wrong read | 248 damaged or deleted files, on POSIX | no violation |
 | Earlier outputs are adopted, also after kills | 115 weeks by release 1.3, and 65 by 1.2 | two finds, see below |
 
-Not checked: releases 1.0 and 1.1 as programs, the Python package, datasets with two writers, and the 40 TB scale.
+These checks preceded the source column, merges, the change feed and run storage. [A second series](#second-series) covers those.
 
 ## Finds
 
@@ -70,3 +70,79 @@ A second run, on fca2c35f, detected all 28 patches and the removal of all 23 rul
 | Seeds 91020165 and 31005214 of bug 118 assert the false verdict instead of its cost | Stricter. Each seed must now pass every limit, and still shows the cause. |
 | The simulator allows the deletion of a partial copy, and one more map for it | Accepted. Both apply only if an unaccepted range needs an omitted key, or the job is unsealed. A new check refuses a map that omits such a key. |
 | The tests of the schema, of malformed URLs and of the status page follow text formats and `-` | As strict. The schema still requires `record_size` in each fixed-width version, only `sort` may take `-`, and the page's test waits for a state instead of racing. |
+
+## Second series
+
+Another model that wrote no product code tested what landed after fdb44889, and what the first series had left out. Each record names its file and index, and the oracle is a stable sort in Python or NumPy. The seeds draw POSIX or MinIO, one of the four formats, a compression and skewed keys. Text has heavy-tailed record sizes, and CSV has quoted line feeds.
+
+| Workload | What it does | Seeds: all, last |
+|---|---|---|
+| H | The histories above | 18, 6 |
+| C | `chaos.run --format csv` | 20, 4 |
+| W | Two sync loops on one or two clusters, with `--watch`, withdrawals, compactions, exports, tags, vacuums and a reader. Depots change files meanwhile. Workers, coordinators and clients are killed and paused, and S3 replies are late, cut, lost or errors. | 88, 4 |
+| S | One step at a time: copies, corrections, swaps, reverts, archiving, expiry, rebuilds, adoption and damage. In 19 seeds, a second cluster's compaction or export is blocked across several steps. | 119, 8 |
+| N | A night of up to 300 files is prepared, changed, sorted under faults and archived, and then corrected | 74, 9 |
+| J | One job of up to 1,000,000 records under losses, drains and takeovers. 133 have `--run-storage`, some with scratch for a tenth or half of the input. | 231, 22 |
+| M | Merges of up to 40 outputs with equal, longer and different keys, also of releases 1.2 and 1.3 | 194, 12 |
+
+The last seeds ran on 99d3e543, after all fixes below, and had no violation. A few seeds ran more than once. 34 earlier runs failed, each for a find below. Runs that failed for an error of the harness are not counted. The counts are of all seeds, and in parentheses of the last.
+
+| Promise | Check | Result |
+|---|---|---|
+| An output is exactly the input, in stable order | H (133 outputs in the last seeds), C, J 231 (22), M 556 (36) | no violation |
+| Success follows one complete manifest, which never changes | H (247, 133), C | no violation |
+| Faults only delay a job, and accepted ranges are kept | H (1,346 commands end, 50), C, J | no violation |
+| A restarted coordinator forgets no job or final state | H (996, 470), C | no violation |
+| A failure has its cause in the input, and a cancelled job never publishes | H (104, 17); 153 (12) merges of damaged outputs failed and named them, and 33 were right | no violation |
+| Ranges are balanced, also of text | H (133), C, J | no violation |
+| A worker stays within `--memory` plus 32 MiB | H (261), C, J, M, N | one find, fixed |
+| Each version has whole files, each once, and never changes | W, S, N: 19,914 (1,220) reads | no violation |
+| After exit status 0, every delivered file is there in its present content | W, S: 6,734 (400) syncs | no violation |
+| A correction or withdrawal changes one file's records, also with archived input | W, N: 755 (50); S | no violation |
+| A compaction changes no read, and loses no concurrent correction | S, N: 285 (52), and 43 (10) blocked ones; W | no violation |
+| An export or a merge of a dataset equals one version | 1,991 (159) comparisons | no violation; see bugs 405 and 406 |
+| A version plus the change feed is the later version | 2,772 (293) pairs; 86 (43) by `--shard-version` | no violation |
+| A tagged version stays byte-identical | 1,811 (126) reads | no violation |
+| A damaged source column, checksum file or table gives no wrong read | 79 (9) files | no violation |
+| Shards, keys, key lists and Python select the right records | W: 1,330 (70); 1,332 DuckDB filters | one find, fixed |
+| Outputs that hold a file twice are refused | Single cases | bug 407, fixed; bug 408, open |
+| A damaged or deleted stored run is recomputed, and no object outlives its job | J: 70 (1) objects | no violation |
+| Corrupt uploads, also with `--trust-upload-checksums`, and a store that needs equal parts only delay a job | J: 132 (4) uploads, 55 (3) refusals | no violation |
+| A file inside a much larger one is refused | 73 originals of 0.5 to 0.7 MB; none of 23 reference blocks was | no violation |
+
+Before the new capabilities, these also held: paged inventories in 6 jobs of 20,000 files with six coordinator kills each, and the `blocked_reason` of churn with a loss every 0.5 or 2 s. It did not appear within 70 s with a loss every 7 s, or with a coordinator restart every 15 s. In 150 random AWS configurations, the key, region and endpoint equalled botocore's.
+
+Not checked: the spreading of runs to new hosts, since all workers had one host; the status page; the container recipe; release 1.0 and 1.1 as programs; and any scale above about 150 MB. After bug 405 was found, the notes of dataset records were limited to 90 KB.
+
+### Finds
+
+| Find | State |
+|---|---|
+| Python returned no records for a text key that was a list, a `bytearray` or `True` | Fixed |
+| Python failed on an empty key of `lines`, and on an `int` key with a plus sign or spaces | Fixed |
+| A job's `--input` refused pinned URLs | Fixed |
+| `verify` failed a dataset in which a replaced file's content stayed under a copy | Fixed |
+| `--watch` kept its retry delay after a repair | Fixed by its author; not tested again |
+| A worker of 16 MiB reached 80 MiB in a merge of text outputs and plain files | Fixed |
+| `submit` waited for the cleanup of an absent or denied run storage, which it had not used | Fixed: it is refused. An outage delays the submission by 30 s. |
+| Run storage inside the input was listed in `late_files` | Fixed: it is refused |
+| An export was read together with its own night | [Bug 407](bug-407-export-read-with-its-night.md), fixed; [bug 408](bug-408-export-of-a-moved-dataset.md) after a move |
+| A long text record prevents an export or a compaction | [Bug 405](bug-405-long-record-prevents-export.md) |
+| A repeated export fails after a vacuum | [Bug 406](bug-406-repeated-export-after-vacuum.md) |
+| The legacy `AWS_SECURITY_TOKEN` and `aws_security_token` are ignored | Reported. The request then lacks its token. |
+
+### Reviews
+
+| Change | Verdict |
+|---|---|
+| `test_job_history.py` ignores state files that vanish (fdb44889) | As strict |
+| Tests of rebuilds pass `--corrections rebuild`, and a stopped night counts two files for each range | As strict. Each keeps its oracle. |
+| Half of the seeded months use retractions | As strict. Those seeds also correct archived nights. |
+| `verify --as-of` accepts a file whose correction the log has | Accepted. An unrecorded change still fails. |
+| The log's bound gains window samples and key samples | Accepted: 16 KB, and exactly the manifest's samples, which have their own limit |
+| Finite directories replace the endless one in the search for checksum files | Accepted as a dropped bound. The new tests find a checksum file of any name. |
+| A test of layouts declares its separate inputs; a process test replaces bug 300's seed | As strict |
+| The test of a session that does not read alternates two frames | As strict |
+| Reducers may find the damage of a merged output | Accepted. Mapped outputs keep the former assertion. The first range is now damaged only in a mapped one. |
+| The simulator accepts halved splits and a shortage with small scratch, and reruns of spread runs | Accepted. The first two need their injected fault. The last counts a reconnection as a new worker, so it is looser than the rule. |
+| What remains of bug 53 | An input requirement. The output has exactly its files' records, and no bounded digest tells those copies from valid files. |
