@@ -28,7 +28,7 @@ install(FILES ${reader_archive} DESTINATION share/rangesort)
 set(CPACK_GENERATOR DEB TGZ)
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Fault-tolerant distributed external sort")
 set(CPACK_PACKAGE_DESCRIPTION
-  "Sorts fixed-width records in a file system or an S3 store into ordered range files.")
+  "Sorts text and fixed-width records in a file system or an S3 store into ordered range files.")
 set(CPACK_PACKAGE_CONTACT "The rangesort project")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_LIST_DIR}/package_modes.cmake)

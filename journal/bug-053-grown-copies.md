@@ -114,3 +114,7 @@ The new cases of `test_overlapping_files.py` and `test_day_and_the_month_that_ha
 ## Window samples
 
 [Window samples](window-samples.md) find an original in one piece from 512 KiB and 1/40 of the larger file, or from 15 MB in a night of 40 TB. `test_half_hour_in_the_middle_of_a_week_is_refused_in_one_job_and_in_a_read` and its counterpart for datasets had status 0 before. The expected failure has an original of 5 KB.
+
+## Window samples, and a second review
+
+[Window samples](window-samples.md) find an original in one piece from 512 KiB and 1/40 of the larger file, and from 15 MB in a job of 40 TB. A model tester that did not write them had 73 of 73 originals of 530 to 700 KB refused inside files of 6 to 30 MB, in all formats and either order of arrival, and none of 23 reference blocks. Its verdict on the remainder: a requirement on the input, since no bounded digest separates those copies from valid files once the original is archived. The known issue and its expected failure stay, because such a copy is still billed twice.

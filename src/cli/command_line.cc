@@ -24,7 +24,8 @@ constexpr const char* kMainFooter = R"(Example:
 
 `rangesort COMMAND --help` lists the options of a command.
 SIZE: 4096, 500MB (powers of 1000), 256MiB or 256M (powers of 1024). DURATION: 90s, 30m, 4h.
-Exit status: 0 success, 1 failure, 2 invalid usage or input, 3 outcome unknown (safe to retry).)";
+Exit status: 0 success, 1 failure, 2 invalid usage or input, 3 outcome unknown (safe to retry),
+4 a dataset has pending files.)";
 
 // Omits CLI11's "Excludes:" and "Needs:" lists.
 class HelpFormatter : public CLI::Formatter {
@@ -125,7 +126,7 @@ Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
     arguments.erase(arguments.begin());
     arguments.emplace_back("--help");
   }
-  CLI::App program("Fault-tolerant distributed sort for fixed-width records", "rangesort");
+  CLI::App program("Fault-tolerant distributed sort for text and fixed-width records", "rangesort");
   options.worker.memory_bytes = std::clamp(get_default_total_memory_bytes(), kMinWorkerMemoryBytes,
                                            options.worker.memory_bytes);
   declare_commands(program, options);

@@ -1,4 +1,4 @@
-// The JSON text of a log entry. See "Dataset log" in docs/formats.md.
+// The JSON text of a log entry. See docs/dataset-log.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The log of a dataset: numbered, immutable entries below ROOT/_dataset. See docs/formats.md.
+// The log of a dataset: numbered, immutable entries below ROOT/_dataset. See docs/dataset-log.md.
 //
 // Errors: kDataLoss for a damaged or missing entry, kInvalidArgument for a newer format_version,
 // and kUnavailable for an outage, a gateway's reply, or a root that no longer has this dataset.
