@@ -91,7 +91,7 @@ def parse_arguments() -> argparse.Namespace:
         help="continues without a host that disappears, other than the first")
     add = parser.add_argument_group("overrides of every case").add_argument
     add("--distribution", help="one of `rangesort generate`")
-    add("--output-compression", choices=("none", "zstd"))
+    add("--output-compression", choices=("none", "zstd", "columns"))
     add("--workers", type=int, help="per host")
     add("--memory", type=parse_size, help="per worker")
     add("--threads", type=int, help="per worker")
