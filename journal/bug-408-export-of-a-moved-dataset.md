@@ -1,8 +1,6 @@
 # Bug 408: an export is not compared with its dataset after a move
 
-State: open
-
-Known issue: Once a dataset is moved or deleted, a read of its export beside an output with the same night only warns of unknown sources, and returns those records twice; read with `--strict`.
+State: fixed
 
 Found by a model tester.
 
@@ -14,6 +12,12 @@ After `dataset export sorted --output month` and `mv sorted moved`, `read month 
 
 An export lists no sources. It refers to the dataset's tables by the pinned URLs of its input, which are absolute. [Bug 407](bug-407-export-read-with-its-night.md) made readers resolve them.
 
-## Possible fix
+## Fix
 
-Record the dataset's id and the ids of those tables in the export. Two arguments that name one table could then be compared without the former root.
+A read or job refuses an export whose reference does not resolve, if it has other input too. `--duplicate-files keep` declares that they are distinct. The export alone is read as before.
+
+Recording the ids of the dataset and its tables would accept two distinct exports without that option. It was not built: it changes the input list, and says nothing about a plain file or another dataset.
+
+## Test
+
+`test_export_of_a_moved_dataset_is_refused_beside_other_input`. The expected failure that it replaces had exit status 0.

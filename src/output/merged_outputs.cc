@@ -68,6 +68,7 @@ Status compare_sources(std::vector<OutputSources>& sources, std::span<const Batc
       RS_RETURN_IF_ERROR(append_sources(later_batches[index], resolve_sources, sources));
     RefusalList refusals;
     find_repeated_sources(sources, refusals);
+    if (sources.size() > 1) refuse_unresolved_sources(sources, refusals);
     if (refusals.get_count() > 0)
       return attach_reason(refusals.get_status(), kReasonDuplicateFiles);
     for (std::string& notice : format_unknown_sources(sources)) {

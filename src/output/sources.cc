@@ -8,6 +8,7 @@
 
 #include "base/file_version.h"
 #include "output/input_list.h"
+#include "output/pinned_url.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
@@ -172,6 +173,18 @@ void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& 
     } else {
       provenance::refuse_duplicate(sources[index], sources[earlier_index], relation, refusals);
     }
+  }
+}
+
+void refuse_unresolved_sources(std::span<const OutputSources> outputs, RefusalList& refusals) {
+  for (const OutputSources& output : outputs) {
+    const auto url = std::ranges::find_if(output.unknown_urls, has_pinned_version);
+    if (url == output.unknown_urls.end()) continue;
+    refusals.add_refusal(output.output_url,
+                         "its source files cannot be compared with the other input, since the "
+                         "dataset of url={} was moved or deleted, or is unreadable; pass "
+                         "--duplicate-files keep if they have no file in common",
+                         *url);
   }
 }
 

@@ -36,6 +36,10 @@ std::optional<std::string> get_range_output_url(std::string_view url);
 void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& refusals,
                            const std::function<bool(std::string_view)>& allows_overlap = {});
 
+// Adds a refusal for each of `outputs` that still refers to a dataset's tables. Its records may be
+// in any other input, such as that dataset under another URL.
+void refuse_unresolved_sources(std::span<const OutputSources> outputs, RefusalList& refusals);
+
 // Returns a line for standard error for each of `outputs` that has unknown sources.
 std::vector<std::string> format_unknown_sources(std::span<const OutputSources> outputs);
 

@@ -146,6 +146,25 @@ def test_read_compares_the_sources_of_exports(cluster, storage, is_compacted):
         check_sorted_content(result.stdout, parts.values())
 
 
+def test_export_of_a_moved_dataset_is_refused_beside_other_input(cluster, storage):
+    cluster.start(1)
+    dataset, parts = create_nights(cluster)
+    export_month(dataset)
+    for name in ("day-1", "day-2"):
+        export_month(dataset, "--partition", name, name=f"export-{name}")
+    for path in storage.list_files(dataset.root):
+        storage.write_file(path.replace(dataset.root, "moved", 1), storage.read_file(path))
+        storage.delete_file(path)
+    paths = ("month", "moved/day-1")
+    result = cluster.run_command("read", *map(storage.get_url, paths), expected_status=2)
+    assert result.stdout == b"" and "was moved or deleted" in result.stderr
+    status = cluster.run_job(Job(storage, make_scans(), paths, "refused"), expected_status=2)
+    assert "was moved or deleted" in status["error"]["message"]
+    for arguments in ([storage.get_url("month"), "--strict"],
+                      [storage.get_url("export-day-*"), "--duplicate-files", "keep"]):
+        check_sorted_content(cluster.run_command("read", *arguments).stdout, parts.values())
+
+
 def test_export_refusals(cluster):
     dataset = Dataset(cluster)
     dataset.deliver_file("day-1/a.dat")

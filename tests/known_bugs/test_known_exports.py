@@ -45,19 +45,3 @@ def test_finished_export_is_repeated_after_a_vacuum(cluster):
     assert result.returncode == 0 or "vacuumed" in result.stderr, result.stderr
     with expect_bug():
         assert result.returncode == 0, result.stderr
-
-
-@mark_known_bug(408)
-def test_export_is_refused_beside_its_moved_dataset(cluster, storage):
-    cluster.start(1)
-    dataset = Dataset(cluster)
-    dataset.deliver_file("day/a.dat")
-    dataset.run_sync()
-    dataset.run_command("export", *get_export_options(dataset))
-    cluster.run_command("read", storage.get_url("month"), dataset.url, expected_status=2)
-    (storage.root / dataset.root).rename(storage.root / "moved")
-    urls = [storage.get_url("month"), storage.get_url("moved")]
-    result = cluster.run_command("read", *urls, expected_status=None)
-    assert result.returncode == 2 or "are unknown" in result.stderr, result.stderr
-    with expect_bug():
-        assert result.returncode == 2, result.stderr
