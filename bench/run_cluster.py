@@ -182,7 +182,8 @@ class Benchmark:
                  "--expect-records", dataset["record_count"],
                  "--record-size", dataset["record_size"], "--timeout", self._options.timeout,
                  # 1.0 does not know the option.
-                 *(["--compression", "zstd"] if case.output_compression == "zstd" else []),
+                 *([] if case.output_compression == "none"
+                   else ["--compression", case.output_compression]),
                  *build.submit_options], faults, is_prepared)
         if self._group.index == 0:
             self._record_job(case_name, name, job, usage)
