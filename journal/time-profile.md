@@ -166,3 +166,50 @@ time than the workers. `dataset sync` and the two other payloads were not timed 
 ## After the second speed work
 
 Questions for a cluster of 128 hosts. The coordinator's waits and the reducers' small slices were shortened on one machine and on 32 VMs, but both grow with the host count: what remains of the 8 s of waiting and of the 20 s of reduces with 1,000 workers? What does the silent loss of a host, or of a quarter of the worker hosts, cost at that size?
+
+Commit c0d1e2e0 against fdb44889, on a third cluster: GET 129, exchange 124 and PUT 94 MB/s. The transfers take 18.5 s and the computation 7.4, so **the limit is 26 s**. The builds alternated, with a worker killed at 70%, and every output was verified. The first job had a cold store cache.
+
+| Build | Wall s | Over the limit | Workers' CPU s/GB | All CPU s/GB | Runs, GB |
+|---|---|---|---|---|---|
+| fdb44889 | 63.5, 48.6, 47.6 | 1.9 | 5.6 | 16.7 | 76 |
+| c0d1e2e0 | 46.3, 44.1, 45.3 | **1.75** | 5.4 | 16.0 | 69 |
+
+The gain is about 6% against the two warm runs. The job of 45.3 s:
+
+| Phase | Start | Half done | 90% | Last | Workers | Store | Network | Disk wait | Idle, task waits | Idle, no task |
+|---|---|---|---|---|---|---|---|---|---|---|
+| List | 0 | | | 1.5 | 0 | 3 | 12 | 0 | 0 | 84 |
+| Sample | 1.5 | 2.0 | 2.1 | 2.4 | 2 | 21 | 41 | 0 | 21 | 15 |
+| Map | 2.4 | 14.5 | 14.5 | 15.1 | 28 | 16 | 39 | 0 | 11 | 7 |
+| Rebalance | 15.1 | | | 17.3 | 6 | 2 | 9 | 0 | 0 | 82 |
+| Reduce, with the kill | 17.3 | 35.6 | 36.0 | 37.7 | 37 | 8 | 45 | 0 | 7 | 3 |
+| Read-back | 37.7 | 39.8 | 40.2 | 40.7 | 3 | 21 | 44 | 0 | 15 | 16 |
+| Publish, from the 90% | 40.2 | | | 44.0 | 0 | 3 | 10 | 0 | 0 | 87 |
+| Cleanup | 44.0 | | | 45.3 | 2 | 1 | 8 | 1 | 0 | 88 |
+
+| Task | Count | Median s | Slowest 1% s | Slowest s |
+|---|---|---|---|---|
+| Sample | 1,000 | 0.4 | 0.8 | 1.0 |
+| Map | 1,655 | 0.9 | 7.1 | 12.0 |
+| Reduce | 2,004 | 4.1 | 8.9 | 15.2 |
+| Recomputed segment | 18 | 2.1 | 3.6 | 3.6 |
+| Read-back | 2,004 | 0.5 | 1.5 | 2.1 |
+
+The last map was one gzip stream that took the whole phase, on a host at 0.85 of the median speed. That host also had the last reduce, 1.7 s after the 90%. The last read-backs were on hosts at 0.7.
+
+One run of each further case, on the new build:
+
+| Case | Wall s | What decided |
+|---|---|---|
+| `--compression columns --trust-upload-checksums`, a worker killed | 42.4 | 31 GB of output instead of 48, and no read-back. The commit still took 4.8 s. |
+| Raw output with `--trust-upload-checksums`, a worker killed | 76.4 | 500 GB of PUTs. This was meant to be the row above; the benchmark had dropped the option. |
+| The workers of 31 of the 125 hosts lost silently at 70% | 66.8 | 160 GB were mapped again, on three quarters of the hosts. No run storage was given. |
+| One host lost silently at 70%, with its store server | 110.2 | For 40 s the hosts were under 25% busy. Reruns of 1 s took up to 56 s, and all reducers waited for them. That fits MinIO's stall on the lost server's erasure set; no request was traced. |
+
+What stands in the way:
+
+1. **The wait for the coordinator hardly shrank**: list, rebalance, publication and cleanup took 8.2 s, against 9.1 s in the old build's second run. [Its changes](coordinator-waits.md) and the smaller runs start the first reduce about 2 s sooner. Publication, from the last read-back, still takes 3.2 s. In samples of half a second, the coordinator never used over 0.75 of a core. The tunnel and the store server on its host used about as much again, so its listings and uploads are the next thing to trace.
+2. **The reduce phase still takes 20 s**, with the cores 90% busy and over half of that in the network and the store. [Its profile](reduce-on-vms.md) is flat. A third less output gained 2 s.
+3. **A lost store server** costs more than a quarter of the workers. Every reducer needs the few reruns whose input is on the stalled erasure set.
+
+On 32 idle cores, commit e79f9284 against 1.3, three alternating runs: 5.11, 4.86 and 5.00 s against 12.43, 12.12 and 10.95 s with a kill, which is 0.41; 4.80 s without it; 5.45 against 10.02 CPU s/GB, which is 0.54. Both ratios are as before. The new features' costs and the faster sort seem to cancel; they were not measured apart on that machine.
