@@ -379,3 +379,4 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [406](bug-406-repeated-export-after-vacuum.md) | A repeated export fails after a vacuum | open |
 | [407](bug-407-export-read-with-its-night.md) | An export was read together with its own night | fixed |
 | [408](bug-408-export-of-a-moved-dataset.md) | An export is not compared with its dataset after a move | fixed |
+| [435](bug-435-concurrent-commands-abort-each-other.md) | Two nightly commands abort each other's transactions | fixed |

@@ -1,6 +1,7 @@
 #include "sync/partition_sync.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/fault_injection.h"
 #include "base/random_id.h"
@@ -30,6 +31,9 @@ constexpr int kMaxStepCount = 200;
 
 // Far above the time from a command's `begin` to its job's acceptance.
 constexpr std::chrono::milliseconds kSubmissionTimeout = std::chrono::seconds(30);
+// A command that is no watch waits only this long, since the other one may have been killed.
+constexpr std::chrono::seconds kMaxSubmissionWait(5);
+constexpr std::chrono::milliseconds kSubmissionPollInterval(50);
 
 bool is_unknown(const Status& status) {
   return console::get_exit_status(status) == console::ExitStatus::kUnknown;
@@ -92,7 +96,7 @@ class PartitionSync {
       RS_RETURN_IF_ERROR(settle_foreign_transaction());
       if (const proto::Transaction* const own = find_open_transaction()) open = *own;
     }
-    if (open && may_await_submission(*open)) return true;
+    if (open && target_.is_watched && may_await_submission(*open)) return true;
     PartitionTarget target = open ? add_open_work(target_, *open) : target_;
     target.submits_refused_input = target.is_primary && !cluster_.is_local();
     target.needs_job = std::exchange(needs_job_, false);
@@ -131,9 +135,9 @@ class PartitionSync {
     return false;
   }
 
-  // Another command may be between its `begin` and its submission, which a watch would often hit.
+  // Another command may be between its `begin` and its submission.
   bool may_await_submission(const proto::Transaction& open) const {
-    return target_.is_watched && !cluster_.is_local() &&
+    return !cluster_.is_local() &&
            std::abs(get_unix_ms() - open.begin_unix_ms()) < kSubmissionTimeout.count() &&
            !dataset::has_lease_expired(log_.get_root_url(), open).value_or(false);
   }
@@ -211,8 +215,20 @@ class PartitionSync {
 
   // Ends the cluster's transaction that `plan` does not continue. A running job may finish first.
   Status end_transaction(const proto::Transaction& open, const PartitionPlan& plan) {
-    RS_ASSIGN_OR_RETURN(const auto job, cluster_.find_open_job(get_output_url(open.output_path())));
-    if (job && proto::is_unfinished(job->state())) return wait_for_job(open, *job);
+    const auto deadline = std::chrono::steady_clock::now() + kMaxSubmissionWait;
+    std::optional<proto::JobStatus> job;
+    for (bool is_first = true;; is_first = false) {
+      RS_ASSIGN_OR_RETURN(job, cluster_.find_open_job(get_output_url(open.output_path())));
+      if (job && proto::is_unfinished(job->state())) return wait_for_job(open, *job);
+      if (!may_await_submission(open) || std::chrono::steady_clock::now() >= deadline) break;
+      if (is_first) {
+        console::print_notice("waiting for the job of transaction_id=" + open.transaction_id());
+      }
+      std::this_thread::sleep_for(kSubmissionPollInterval);
+      RS_RETURN_IF_ERROR(log_.refresh());
+      if (dataset::find_transaction(log_.get_snapshot(), open.transaction_id()) == nullptr)
+        return {};
+    }
     const bool keeps_job =
         plan.is_input_refused ||
         (plan.transaction && plan.transaction->output_path() == open.output_path());

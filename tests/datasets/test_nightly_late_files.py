@@ -205,6 +205,21 @@ def test_nights_that_start_together_sort_a_common_file_once(nights, directory):
     nights.check_complete()
 
 
+def test_night_does_not_abort_a_transaction_whose_job_is_about_to_be_submitted(nights):
+    nights.sort_new_files("2027-02-28/a.dat")
+    nights.add_files(f"{DAY}/own.dat", f"{DAYS[19]}/own.dat", "shared/common.dat")
+    nights.options = ("--input", nights.get_file_url("shared"))
+    gate = nights.cluster.create_gate()
+    first = nights.start_nightly(DAY, faults=gate.make_rule("dataset.after_begin"))
+    first.wait_for_log("fault injected")
+    second = nights.start_nightly(DAYS[19])
+    second.wait_for_log("waiting for the job|writing output")
+    gate.open()
+    assert [first.wait_for_exit(), second.wait_for_exit()] == [0, 0]
+    assert f"{DAY}-late-1" not in nights.list_outputs(), "the first transaction was replaced"
+    nights.check_complete()
+
+
 def test_unfinished_job_of_other_outputs_delays_no_urgent_night(cluster):
     cluster.start_coordinator()
     nights = Nights(cluster, "--priority", 1)

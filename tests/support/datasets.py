@@ -104,8 +104,9 @@ class Dataset:
         """Runs rangesort-nightly, which needs a started cluster."""
         return run_nightly(self.cluster, self.make_nightly_job(day, *options), expected_status)
 
-    def start_nightly(self, day, *options):
-        return start_nightly(self.cluster, self.make_nightly_job(day, *options), f"nightly-{day}")
+    def start_nightly(self, day, *options, faults=""):
+        return start_nightly(self.cluster, self.make_nightly_job(day, *options), f"nightly-{day}",
+                             faults)
 
     def run_command(self, subcommand, *options, **arguments):
         """Runs `rangesort dataset SUBCOMMAND ROOT OPTIONS`."""

@@ -28,9 +28,9 @@ def run_nightly(cluster, job, expected_status=0, **environment):
     return result
 
 
-def start_nightly(cluster, job, log_name="nightly", **environment):
+def start_nightly(cluster, job, log_name="nightly", faults="", **environment):
     nightly = Process([SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
                       cluster.directory / f"logs/{log_name}.log",
                       {**cluster.environment, "PATH": SEARCH_PATH, **environment})
     cluster.callback(nightly.kill)
-    return nightly.start()
+    return nightly.start(faults)
