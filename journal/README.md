@@ -380,3 +380,4 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [407](bug-407-export-read-with-its-night.md) | An export was read together with its own night | fixed |
 | [408](bug-408-export-of-a-moved-dataset.md) | An export is not compared with its dataset after a move | fixed |
 | [435](bug-435-concurrent-commands-abort-each-other.md) | Two nightly commands abort each other's transactions | fixed |
+| [436](bug-436-run-lost-as-its-mount-returns.md) | A run is dropped as its mount returns | fixed |

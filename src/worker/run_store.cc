@@ -4,6 +4,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -29,7 +30,9 @@ Status make_inactive_error(uint64_t run_set_id) {
 }
 
 bool is_transient_error(const Status& error) {
-  return absl::IsUnavailable(error) || is_timeout_error(error);
+  // A mount may have returned between the failed call and the test for its absence.
+  return absl::IsUnavailable(error) || is_timeout_error(error) ||
+         (has_error_number(error, ENOENT) && ::access(get_attached_path(error).c_str(), F_OK) == 0);
 }
 
 Status check_file_unchanged(const run::RunReader& reader) {

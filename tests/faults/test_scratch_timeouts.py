@@ -2,6 +2,7 @@
 
 from support.checker import check_output
 from support.gated_job import GatedJob
+from support.process import wait_until
 from support.records import create_job, make_records
 
 
@@ -104,3 +105,23 @@ def test_one_run_that_times_out_is_recomputed_while_the_others_are_readable(clus
     assert "inventory_incomplete" in worker.read_log()
     assert status["state"] == "succeeded" and status["maps"]["reruns"] == 1
     check_output(job)
+
+
+def test_run_that_exists_again_after_a_failed_open_is_kept(cluster):
+    """As when its mount returns between the call and the test for an absent mount."""
+    [worker] = cluster.start(1)
+    job = create_job(cluster.storage, make_records(1000), file_count=1)
+    cluster.run_job(job.replace(options=("--prepare",)))
+    [run_path] = worker.list_run_files()
+    worker.terminate()
+    trace_path = cluster.directory / "trace"
+    worker.command[:0] = ["strace", "--follow-forks", "--seccomp-bpf", "--daemonize",
+                          f"--output={trace_path}", f"--trace-path={run_path}", "--trace=openat",
+                          "--inject=openat:error=ENOENT:when=1"]
+    worker.start()
+    job_id = cluster.submit_job(job)
+    wait_until(lambda: trace_path.exists() and "INJECTED" in trace_path.read_text(),
+               "the open fails")
+    cluster.wait_for_job(job_id)
+    check_output(job)
+    assert "run_lost" not in worker.read_log()
