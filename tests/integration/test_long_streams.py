@@ -27,9 +27,10 @@ def test_longest_stream_keeps_a_second_slot_and_the_highest_priority(cluster):
     workers = cluster.start(2, memory="32MiB", faults=gate.make_rule("map.start"))
     job = Job(cluster.storage, records)
     job_id = cluster.submit_job(job)
-    maps = cluster.wait_for_status(job_id, lambda status: status["phase"] == "map")["maps"]
+    # The phase is shown before its first attempts.
+    wait_until(lambda: cluster.count_faults("map.start") >= 3, "three maps start")
+    maps = cluster.get_status(job_id)["maps"]
     assert maps["attempts"] == 3 < maps["total"]
-    wait_until(lambda: cluster.count_faults("map.start") == 3, "the maps have started")
     workers.sort(key=lambda worker: worker.count_faults("map.start"))
     assert [list_nice_increments(worker) for worker in workers] == [[], [6, 6]]
     gate.open()
