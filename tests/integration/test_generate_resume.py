@@ -19,8 +19,9 @@ def read_files(storage, directory):
 
 def test_repeated_command_completes_an_interrupted_dataset(cluster, storage):
     generate_dataset(cluster, "expected")
+    # Each of the four files takes two writes, so any five writes finish one.
     process = cluster.start_process("generate", "--output", storage.get_url("data"), *OPTIONS,
-                                    faults=cluster.create_gate().make_rule("output.write", 4))
+                                    faults=cluster.create_gate().make_rule("output.write", 6))
     process.wait_for_fault("output.write", "block")
     # The other files are written concurrently, and another seed is refused only for a finished one.
     wait_until(lambda: any("/." not in path for path in storage.list_files("data")),
