@@ -47,7 +47,7 @@ One byte is compared for each 4 KiB of input, and more while they are zeros. A s
 
 ## Tests
 
-In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. `test_only_the_reserved_zeros_of_a_file_on_tmpfs_are_refused` got exit status 0 before the rule for tmpfs. `tests/integration/test_xfs_input.py` needs root for its loop device; its sparse copy was refused before the flag was read. Only ext4, XFS and tmpfs were tested. The original script and that of the sparse copies pass. `test_upload_without_unwritten_extents_is_refused` is the expected failure.
+In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. `test_only_the_reserved_zeros_of_a_file_on_tmpfs_are_refused` got exit status 0 before the rule for tmpfs. `tests/integration/test_unfinished_writes.py` needs root for its loop device; its sparse copy was refused before the flag was read. Only ext4, XFS and tmpfs were tested. The original script and that of the sparse copies pass. `test_upload_without_unwritten_extents_is_refused` is the expected failure.
 
 The model tester "input5" showed two remainders on XFS, for which no fix was attempted. An upload that is written out of order without `fallocate` equals a sparse copy, and is sorted with its gap, as in 1.2 and on ext4; before the rule for sparse copies, XFS's speculative allocation refused it by chance (find 4). On overlayfs, `fstatfs` hides XFS, so a sparse copy is still refused (find 3). Neither has an expected failure of its own.
 

@@ -28,6 +28,6 @@ One listing of the state directory, normally under 130 names, for each submissio
 
 ## Tests
 
-`StateLogTest.SubmissionIsReplayableAfterTheDeletionOfAnyFile`, and `test_job_that_is_accepted_after_a_deletion_of_log_files_survives_a_restart` on POSIX and S3, whose restart ends with `corrupt state log` on 2b3457f. `test_leader_accepts_no_job_while_all_log_files_are_absent` covers the empty directory. The two tests of `tests/faults/test_state_listing.py` fail on 7a18c38.
+`StateLogTest.SubmissionIsReplayableAfterTheDeletionOfAnyFile`, and `test_job_that_is_accepted_after_a_deletion_of_log_files_survives_a_restart` on POSIX and S3, whose restart ends with `corrupt state log` on 2b3457f. `test_leader_accepts_no_job_while_all_log_files_are_absent` covers the empty directory. The two tests of `tests/faults/test_state_log_faults.py` fail on 7a18c38.
 
 `known/deleted_log_files_stop_restart.py --standby` passes. Without `--standby` it gives no verdict: it deletes every log file and expects a refusal or a surviving job, but its `submit` has no timeout, and waits for the log as in every other outage of the state. With `--timeout 15s` it passes on release 1.3: no job is confirmed. If it keeps the last segment, the job is confirmed and survives, with and without a standby.

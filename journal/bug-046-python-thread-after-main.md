@@ -22,4 +22,4 @@ None: the executor was created for each call too.
 
 ## Tests
 
-`test_thread_reads_compressed_output_after_main_thread_has_returned` in `tests/integration/test_read_threads.py`; on 1.2 it got that error. The original script passes. Both ran on Python 3.11.
+`test_thread_reads_compressed_output_after_main_thread_has_returned` in `tests/integration/test_read_process.py`; on 1.2 it got that error. The original script passes. Both ran on Python 3.11.

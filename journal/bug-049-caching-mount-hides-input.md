@@ -18,7 +18,7 @@ Only sshfs was known, only by the prefix of a URL, and its wait was a constant.
 
 The first version measured the timeout at the mount's root. The model tester "patterns" broke it: one `mkdir` there gave a timeout of 3 s and a night without a file (find 1), concurrent commands took each other's expiries and were refused (4), and an unreadable root was refused (9). A lower limit of 21 s was rejected, because a longer timeout could still be measured too short. The nightly command also withheld `--include MOUNT_POINT` from the other nights (5); it now passes on an absolute pattern that is a mount point on its host.
 
-The model tester "options" found a regression of the second version: the guard waits for one directory at a time, so eight directories that another program polled took 175 s instead of 23 s. A first listing now only collects the cached directories. The guard probes them together, 64 at a time, and the input is listed once more. That listing waits for any further directory by itself, so that a growing tree cannot repeat it without end. `tests/faults/test_sshfs_waits.py`, marked `large`, was the expected failure.
+The model tester "options" found a regression of the second version: the guard waits for one directory at a time, so eight directories that another program polled took 175 s instead of 23 s. A first listing now only collects the cached directories. The guard probes them together, 64 at a time, and the input is listed once more. That listing waits for any further directory by itself, so that a growing tree cannot repeat it without end. `tests/faults/test_caching_mounts.py`, marked `large`, was the expected failure.
 
 The model tester "state2" (find 6) broke that version: an error of the stale first listing, such as a renamed entry, failed the command before the wait. The guard now waits in that case too, and only the second listing's error counts. `test_listing_waits_for_a_cached_directory_that_names_a_renamed_file`, marked `large`, fails on 8033cd0. The script passes.
 

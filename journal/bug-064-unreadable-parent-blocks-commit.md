@@ -28,4 +28,4 @@ A job no longer waits over 15 minutes for an absent mount; its command must then
 
 ## Tests
 
-Both tests of `tests/faults/test_commit_sync.py` found the job still running before the fix. `OutputCommitTest` has the timeouts: `PublicationThatStaysUnavailableEndsTheJob`, `PublicationThatHangsEndsTheJob` and `PauseOfTheCoordinatorEndsNoPublication`. Both original scripts pass.
+Both tests of `tests/faults/test_output_faults.py` found the job still running before the fix. `OutputCommitTest` has the timeouts: `PublicationThatStaysUnavailableEndsTheJob`, `PublicationThatHangsEndsTheJob` and `PauseOfTheCoordinatorEndsNoPublication`. Both original scripts pass.

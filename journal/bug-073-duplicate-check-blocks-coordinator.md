@@ -24,4 +24,4 @@ That operation gets a copy of the digests and of the inherited sources. The chec
 
 ## Tests
 
-`test_coordinator_runs_during_the_duplicate_check` in `tests/faults/test_slow_duplicate_check.py` blocks the check at a fault point, and requires a status. It replaces an expected failure with 200,000 files, whose result depended on the machine's speed. The fault point is new, so the test could not run before the fix. The original script passes: with 150,000 files, a status took at most 0.4 s.
+`test_coordinator_runs_during_the_duplicate_check` in `tests/faults/test_submission_limits.py` blocks the check at a fault point, and requires a status. It replaces an expected failure with 200,000 files, whose result depended on the machine's speed. The fault point is new, so the test could not run before the fix. The original script passes: with 150,000 files, a status took at most 0.4 s.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`test_child_that_is_forked_while_a_thread_reads_batches_exits` in `tests/integration/test_read_threads.py`; on 1.2 the child had to be killed. The original script passes.
+`test_child_that_is_forked_while_a_thread_reads_batches_exits` in `tests/integration/test_read_process.py`; on 1.2 the child had to be killed. The original script passes.

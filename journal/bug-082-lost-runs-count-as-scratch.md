@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`test_lost_runs_of_a_stopped_job_take_no_scratch` reported a shortage before the fix. The second test in `tests/faults/test_retained_runs.py` shows that runs which exist still count. All three original scripts pass.
+`test_lost_runs_of_a_stopped_job_take_no_scratch` reported a shortage before the fix. The second test in `tests/faults/test_scratch_shortage.py` shows that runs which exist still count. All three original scripts pass.

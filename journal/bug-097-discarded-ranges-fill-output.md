@@ -26,4 +26,4 @@ One `unlink` for each discarded file.
 
 ## Tests
 
-`test_continued_job_deletes_the_ranges_that_it_discards` in `tests/faults/test_discarded_ranges.py` failed with a full disk before the fix, for both changes. The original script passes. The S3 form is an expected failure in `tests/known_bugs/test_known_coordinator.py`.
+`test_continued_job_deletes_the_ranges_that_it_discards` in `tests/faults/test_output_faults.py` failed with a full disk before the fix, for both changes. The original script passes. The S3 form is an expected failure in `tests/known_bugs/test_known_coordinator.py`.

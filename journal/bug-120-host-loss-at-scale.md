@@ -33,4 +33,4 @@ The hosts here are equally fast, have one disk, and serve their runs from the pa
 
 ## Tests
 
-`test_lost_host_costs_only_its_maps_and_the_budget` in `tests/faults/test_host_loss.py`: with `-m large -s` it prints the figures above, and by default it runs 8 workers on 4 hosts. It passes on 1.2, which has the changed rules.
+`test_lost_host_costs_only_its_maps_and_the_budget` in `tests/faults/test_membership_changes.py`: with `-m large -s` it prints the figures above, and by default it runs 8 workers on 4 hosts. It passes on 1.2, which has the changed rules.

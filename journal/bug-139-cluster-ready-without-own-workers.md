@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`test_workers_of_other_hosts_do_not_make_a_cluster_ready` in `tests/integration/test_cluster_readiness.py`; the case with a failing worker fails on 2b3457f.
+`test_workers_of_other_hosts_do_not_make_a_cluster_ready` in `tests/integration/test_cli_launcher.py`; the case with a failing worker fails on 2b3457f.

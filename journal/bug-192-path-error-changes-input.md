@@ -24,4 +24,4 @@ A client whose own mount of the input or output is disconnected exits with statu
 
 ## Tests
 
-The three cases of `tests/faults/test_path_errors.py` got exit status 0 before. Both forms of the original script pass.
+The three cases of `tests/faults/test_storage_errors.py` got exit status 0 before. Both forms of the original script pass.

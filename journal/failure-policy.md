@@ -213,7 +213,7 @@ As of release 2.0; from `docs/fault-tolerance.md`.
 - Cut off from the coordinator: As a pause: `test_worker_is_cut_off_from_the_coordinator`
 - A reducer reaches no holder: Its ranges move. Test: `test_reducer_that_reaches_no_holder_is_replaced_and_no_map_reruns`
 - All workers are slow: No map reruns. Test: `test_stall_on_every_worker_reruns_no_map`
-- Loopback address among several hosts: It gets no maps. Test: `test_unreachable_peers.py`
+- Loopback address among several hosts: It gets no maps. Test: `test_network_cuts.py`
 - Connections reset: Workers reconnect. Test: `test_every_connection_is_reset`
 - One disk hangs: Its tasks move, and `workers` shows a `problem`. Test: `HungWorkerTest` (unit test)
 - One of a worker's disks fails: It uses the others. After a write error, that disk is the last choice for 6 h. Test: `test_scratch_disks.py`

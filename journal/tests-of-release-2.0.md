@@ -135,7 +135,7 @@ Not checked: the spreading of runs to new hosts, since all workers had one host;
 
 | Change | Verdict |
 |---|---|
-| `test_job_history.py` ignores state files that vanish (fdb44889) | As strict |
+| `test_coordinator_growth.py` ignores state files that vanish (fdb44889) | As strict |
 | Tests of rebuilds pass `--corrections rebuild`, and a stopped night counts two files for each range | As strict. Each keeps its oracle. |
 | Half of the seeded months use retractions | As strict. Those seeds also correct archived nights. |
 | `verify --as-of` accepts a file whose correction the log has | Accepted. An unrecorded change still fails. |

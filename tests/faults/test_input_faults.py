@@ -1,12 +1,19 @@
-"""Input that becomes unreadable or changes while a job runs."""
+"""Input that becomes unreadable, changes, arrives or is repaired while a job runs."""
 
+import json
 import os
 
+import jsonschema
 import pytest
 
-from support.checker import check_no_output, check_output
-from support.gated_job import RECORD_COUNT, GatedJob
+from support.checker import check_no_output, check_output, read_manifest
+from support.cluster import REPOSITORY
+from support.depot_files import DepotFiles
+from support.gated_job import RECORD_COUNT, GatedJob, run_to_full_output
+from support.inputs import InputTree
+from support.nightly import run_nightly
 from support.outputs import convert_to_release_1_0, damage_range
+from support.reader_warnings import list_warnings
 from support.records import Job, create_job, make_records, write_records
 
 LAST_FILE = "input/scans-000003.dat"
@@ -134,3 +141,133 @@ def test_corrupt_output_used_as_input_fails_the_job(cluster, damaged_index, rang
     storage.write_file(path, content)
     cluster.run_job(job)
     check_output(job)
+
+
+# A standalone output reports each file that arrives between its seal and its commit.
+
+
+@pytest.mark.usefixtures("storage_environment")
+@pytest.mark.parametrize("policy", ["skip", "refuse"])
+def test_upload_that_is_empty_at_the_commit_gives_a_warning(cluster, policy):
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    job = tree.create_job(["in"], "night", options=["--duplicate-files", policy])
+    cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.late_files", "block")
+    paths = ["in/b.dat", "in/c.dat", "in/d.dat.gz"]
+    for path in paths:
+        tree.write_records(path, tree.records["in/a.dat"][:0])
+    gate.open()
+    tree.submit(job, expected_status=0)
+    tree.write_files(*paths)
+    manifest = read_manifest(job)
+    jsonschema.validate(manifest,
+                        json.loads((REPOSITORY / "docs/manifest.schema.json").read_text()))
+    assert [file["url"] for file in manifest["late_file_details"]] == list(map(tree.get_url, paths))
+    [warning] = list_warnings(cluster, tree.get_url("night"))
+    assert tree.get_url("in/b.dat") in warning
+    tree.sort(["night"], "month", ["in/a.dat"])
+    assert len(list_warnings(cluster, tree.get_url("month"))) == 1
+
+
+def start_until_reduce(cluster, job):
+    """Returns the job's id, and the gate that blocks its reduces."""
+    gate = cluster.create_gate()
+    cluster.start(1, faults=gate.make_rule("reduce.start"))
+    job_id = cluster.submit_job(job)
+    cluster.workers[0].wait_for_fault("reduce.start")
+    return job_id, gate
+
+
+def correct_in_place(path):
+    attributes = path.stat()
+    with path.open("r+b") as file:
+        file.seek(3000)
+        file.write(b"correction")
+    os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+
+
+@pytest.mark.usefixtures("storage_environment")
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_renamed_sealed_file_is_late_only_if_it_is_rewritten(cluster, is_rewritten):
+    """A rename and a rewrite give what a new file with a reused inode has, on any file system."""
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat", "in/b.dat")
+    job = tree.create_job(["in"], paths=["in/a.dat", "in/b.dat"])
+    job_id, gate = start_until_reduce(cluster, job)
+    path = (tree.storage.root / "in/a.dat").rename(tree.storage.root / "in/c.dat")
+    if is_rewritten:
+        correct_in_place(path)
+    gate.open()
+    assert cluster.wait_for_job(job_id)["late_files"] == ([str(path)] if is_rewritten else [])
+    check_output(job)
+
+
+# A bad file that is repaired while its job runs or is failed.
+
+
+@pytest.fixture
+def files(cluster):
+    return DepotFiles(cluster, "raw.dat", file_count=3)
+
+
+def get_job(files, **options):
+    return files.get_job("--max-bad-files", 1, **options).replace(output="sorted/night")
+
+
+def start_until_seal(cluster, job):
+    """Returns the job's id, and the gate that blocks the listing of its seal."""
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.seal_listing"))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.seal_listing")
+    return job_id, gate
+
+
+@pytest.mark.parametrize("state", ["running", "failed"])
+def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(cluster, files, state):
+    """The repair follows the last submission, which would have taken the file."""
+    files.truncate_file(1)
+    job = get_job(files, without=[1])
+    if state == "running":
+        job_id, gate = start_until_seal(cluster, job)
+    else:
+        job_id = run_to_full_output(cluster, job).job_id
+        gate = cluster.create_gate()
+        cluster.workers[0].restart(gate.make_rule("reduce.start"))
+        assert cluster.submit_job(job) == job_id
+        cluster.workers[0].wait_for_fault("reduce.start", "block:" + str(gate.path))
+    files.write_file(1)
+    gate.open()
+    status = cluster.wait_for_job(job_id)
+    check_output(job)
+    assert status["reduces"]["reruns"] == 0
+    for document in (status, read_manifest(job)):
+        assert [entry["url"] for entry in document["omitted_files"]] == [files.get_url(1)]
+
+    run_nightly(cluster, job)
+    check_output(Job(cluster.storage, files.records[1], output=f"{job.output}-late-1"))
+
+
+def test_bad_file_that_is_repaired_while_its_job_is_failed_costs_no_other_map(cluster, files):
+    """The file changes every range, so the two accepted ones cannot stay."""
+    files.truncate_file(1)
+    failed = cluster.get_status(
+        run_to_full_output(cluster, get_job(files)).job_id)
+    cluster.workers[0].restart()
+    files.write_file(1)
+    job = get_job(files)
+    status = cluster.run_job(job)
+    assert status["job_id"] == failed["job_id"]
+    assert status["omitted_files"] == check_output(job)["omitted_files"] == []
+    assert status["maps"]["attempts"] == status["maps"]["total"] > failed["maps"]["attempts"]
+    assert f"retained_maps={failed['maps']['total']} dropped_maps=0" in cluster.read_logs()
+    assert status["reduces"]["attempts"] == failed["reduces"]["attempts"] + files.range_count
+    assert status["maps"]["reruns"] == status["reduces"]["reruns"] == 0
+
+    run_nightly(cluster, job)
+    assert cluster.storage.list_files(f"{job.output}-late-1") == []

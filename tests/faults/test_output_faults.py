@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support.checker import check_no_output, check_output, is_published
+from support.compressors import make_compressible_records
 from support.gated_job import GatedJob, run_to_full_output
 from support.namespace import Namespace
 from support.process import wait_until
@@ -227,3 +228,75 @@ def test_repeated_submission_is_refused_if_the_output_lost_a_file(cluster):
     path = check_output(gated.job)["ranges"][1]["path"]
     cluster.storage.delete_file(f"output/{path}")
     assert path in cluster.run_job(gated.job, expected_status=2)["error"]["message"]
+
+
+# The output's parent directory cannot be synced.
+
+
+def test_output_in_an_unreadable_directory_does_not_block_the_cluster(cluster):
+    # Makes file modes apply to the cluster's processes, even if the test runs as root.
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = (*namespace.prefix, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    job = create_job(cluster.storage, make_records(1000), "--timeout", "20s", output="drop/output")
+    directory = cluster.storage.root / "drop"
+    directory.mkdir()
+    directory.chmod(0o333)
+    cluster.start(1)
+    try:
+        statuses = [cluster.run_job(job, expected_status=1) for _ in range(2)]
+    finally:
+        directory.chmod(0o755)
+    assert all("EACCES" in status["error"]["message"] for status in statuses)
+    check_no_output(job)
+    cluster.run_job(job)
+    check_output(job)
+
+
+def test_permanent_error_of_the_last_sync_ends_the_job_and_keeps_its_output(cluster):
+    coordinator = cluster.start_coordinator(faults="publish.sync_parent=enospc@1+")
+    cluster.start(1)
+    job = create_job(cluster.storage, make_records(1000), "--timeout", "20s")
+    status = cluster.run_job(job, expected_status=3)
+    assert status["state"] == "failed"
+    assert status["error"]["code"] == "commit_unknown" and "ENOSPC" in status["error"]["message"]
+    coordinator.restart("")
+    assert cluster.run_job(job)["job_id"] == status["job_id"]
+    check_output(job)
+
+
+# Range files that no output will list are deleted.
+
+
+def mount_output_disk(cluster, size_bytes):
+    namespace = cluster.enter_context(Namespace("mount"))
+    namespace.mount_tmpfs(cluster.storage.root / "disk", size_bytes)
+    cluster.prefix = namespace.prefix
+
+
+@pytest.mark.parametrize("change", ["compression", "file"])
+def test_continued_job_deletes_the_ranges_that_it_discards(cluster, storage, change):
+    mount_output_disk(cluster, 12_000_000)
+    cluster.start(1)
+    job = create_job(storage, make_compressible_records(200_000), "--ranges", 40,
+                     output="disk/output", file_count=1)
+    failure = cluster.run_job(job, expected_status=1)
+    assert failure["error"]["code"] == "output_unwritable" and failure["reduces"]["completed"] > 10
+    if change == "compression":
+        job = job.replace(options=(*job.options, "--compression", "zstd"))
+    else:
+        storage.write_file("input/scans-000000.dat", make_records(100_000).tobytes())
+    assert cluster.run_job(job)["job_id"] == failure["job_id"]
+    cluster.run_command("verify", storage.get_url(job.output))
+
+
+@pytest.mark.all_storages
+def test_sort_deletes_its_ranges_if_another_job_has_published(cluster, storage):
+    job = create_job(storage, make_records(1000), "--ranges", 8)
+    command = ("sort", *job.get_options(), "--workers", 1, "--threads", 1)
+    first = cluster.start_process(*command, faults="output.create=enospc@5+")
+    assert first.wait_for_exit() == 1 and "output_unwritable" in first.read_log()
+    assert any("/part-" in path for path in storage.list_files(""))
+    cluster.start(1)
+    cluster.run_job(job)
+    cluster.run_command(*command)
+    check_output(job)

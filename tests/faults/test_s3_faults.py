@@ -1,10 +1,12 @@
 """Jobs whose input, output and state are on MinIO, behind a proxy that injects bad replies."""
 
+import collections
 import contextlib
 import io
 import itertools
 import re
 import select
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
@@ -375,3 +377,115 @@ def test_https_refuses_bad_certificate(cluster, proxy, host, certificate_name, i
     assert expected_message in run_failing_command(cluster,
                                                    AWS_CA_BUNDLE=path if is_trusted else "")
     assert proxy.request_count == 0
+
+
+# Stores whose rules for multipart uploads are stricter than MinIO's.
+
+COMPLETE_MANIFEST = r"^POST .*/_manifest\.json\?uploadId="
+
+
+def get_query_value(request, name):
+    return parse_qs(urlsplit(request.path).query)[name][0]
+
+
+@pytest.mark.parametrize("compression", ["none", "zstd"])
+def test_store_that_needs_equal_parts_gets_them(cluster, proxy, storage, compression):
+    """The reply to the first attempt of each part is lost, so each is also sent again."""
+    part_sizes = collections.defaultdict(dict)
+    refused_sizes, accepted_sizes = [], []
+
+    def record_part(request):
+        sizes = part_sizes[get_query_value(request, "uploadId")]
+        part_number = int(get_query_value(request, "partNumber"))
+        action = Request.forward_request if part_number in sizes else Request.drop_reply
+        sizes[part_number] = int(request.headers["x-amz-decoded-content-length"])
+        action(request)
+
+    def check_part_sizes(request):
+        sizes = list(part_sizes[get_query_value(request, "uploadId")].values())
+        if len(set(sizes[:-1])) > 1 or sizes[-1] > sizes[0]:
+            refused_sizes.append(sizes)
+            return make_error_action(400, "InvalidPart")(request)
+        accepted_sizes.append(sizes)
+        return request.forward_request()
+
+    proxy.add_rule(UPLOAD_PART, itertools.repeat(record_part))
+    proxy.add_rule(COMPLETE_UPLOAD, itertools.repeat(check_part_sizes))
+    job = create_job(storage, make_random_records(1_000_000), "--ranges", 1, "--compression",
+                     compression, key="0:10")
+    cluster.start(1)
+    cluster.run_job(job)
+    check_output(job)
+    assert len(refused_sizes) == 1
+    assert len(accepted_sizes) == 1 and len(accepted_sizes[0]) > 2
+
+
+@pytest.mark.parametrize("conflict_count", [1, 4])
+def test_conflict_of_a_completion_starts_a_new_upload(cluster, proxy, storage, conflict_count):
+    upload_ids = []
+
+    def refuse_first_uploads(request):
+        upload_ids.append(get_query_value(request, "uploadId"))
+        if upload_ids[-1] in list(dict.fromkeys(upload_ids))[:conflict_count]:
+            return make_error_action(409, "ConditionalRequestConflict")(request)
+        return request.forward_request()
+
+    proxy.add_rule(COMPLETE_MANIFEST, itertools.repeat(refuse_first_uploads))
+    job = create_job(storage, make_records(1000))
+    cluster.shorten_retry_period()
+    cluster.start(1)
+    cluster.run_job(job)
+    check_output(job)
+    assert len(upload_ids) == len(set(upload_ids)) == conflict_count + 1
+
+
+# A store that leaves single requests unanswered, as MinIO does after the loss of a host.
+
+PUT_RANGE = r"^PUT .*/part-[^?\s]*\.dat\s"
+MAX_TIMEOUT_MS = 60_000
+STORE_STALL_SECONDS = 17  # Other requests are abandoned after 15 s.
+
+
+def test_stalled_upload_is_sent_again(cluster, storage, proxy):
+    """The store applies the abandoned request too, after the second one."""
+    abandoned_requests, late_statuses = [], []
+
+    def wait_for_disconnection(request):
+        abandoned_requests.append(request)
+        request.rfile.read()
+
+    def apply_both_requests(request):
+        reply = request.fetch_reply()
+        late_statuses.append(abandoned_requests[0].fetch_reply().status)
+        request.send_reply(reply)
+
+    job = create_job(storage, make_records(1000), "--ranges", 1)
+    cluster.start(1)
+    cluster.run_job(job.replace(output="earlier-output"))
+    proxy.add_rule(PUT_RANGE, [wait_for_disconnection, apply_both_requests])
+    cluster.run_job(job)
+    check_output(job)
+    assert late_statuses == [200]
+    [timeout_ms] = re.findall(r"retrying S3 request .*/part-.*no progress within timeout_ms=(\d+)",
+                              cluster.read_logs())
+    assert int(timeout_ms) < MAX_TIMEOUT_MS
+
+
+def test_stalled_log_write_is_not_abandoned(cluster, storage, proxy):
+    """MinIO may leave an abandoned object unreadable, which would block the log for good."""
+    was_abandoned = []
+
+    def forward_after_stall(request):
+        readable_sockets, _, _ = select.select([request.connection], [], [], STORE_STALL_SECONDS)
+        was_abandoned.append(bool(readable_sockets))
+        request.forward_request()
+
+    cluster.start(1)
+    rule = proxy.add_rule(
+        r"^PUT \S*\.segment",
+        iter(lambda: None if was_abandoned else forward_after_stall, None))
+    job = create_job(storage, make_records(1000))
+    cluster.run_job(job)
+    check_output(job)
+    assert rule.match_count >= 1
+    assert was_abandoned[0] is False

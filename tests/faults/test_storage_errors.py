@@ -9,6 +9,7 @@ import pytest
 
 from support.checker import check_no_output, check_output
 from support.credential_service import issue_credentials, revoke_credentials
+from support.inputs import InputTree
 from support.process import wait_until
 from support.records import create_job, make_records
 from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
@@ -167,3 +168,79 @@ def test_invalid_retry_period_is_refused(cluster):
     result = cluster.run_command("read", "output", expected_status=2,
                                  environment={"RANGESORT_STORAGE_RETRY_PERIOD": "soon"})
     assert "RANGESORT_STORAGE_RETRY_PERIOD" in result.stderr
+
+
+# I/O errors of a mount in the coordinator's listings, which a job outlasts.
+
+
+def start_traced_coordinator(cluster, path, system_call, injection):
+    trace_path = cluster.directory / "logs/system_calls.txt"
+    coordinator = cluster.start_coordinator(prefix=(
+        "strace", "--daemonize", "--follow-forks", "-o", trace_path, f"--trace={system_call}",
+        f"--trace-path={path}", f"--inject={system_call}:{injection}"))
+    return coordinator, trace_path
+
+
+@pytest.mark.parametrize("system_call, error", [("statx", "ENOTCONN"), ("openat", "EIO")])
+@pytest.mark.parametrize("point", ["coordinator.seal_listing", "coordinator.late_files"])
+def test_job_outlasts_an_outage_in_a_listing_of_its_input(cluster, storage, point, system_call,
+                                                          error):
+    job = create_job(storage, make_records(1000))
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule(point))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault(point)
+    coordinator.kill()
+    cluster.coordinators.clear()
+    traced, trace_path = start_traced_coordinator(cluster, storage.root / "input", system_call,
+                                                  f"error={error}")
+    wait_until(lambda: trace_path.read_text().count("(INJECTED)") > 1
+               or cluster.get_status(job_id)["state"] != "running", "a second error, or the end")
+    assert "(INJECTED)" in trace_path.read_text()
+    assert cluster.get_status(job_id)["state"] == "running"
+    traced.kill()
+    coordinator.start()
+    assert cluster.wait_for_job(job_id)["input_warning"] is None
+    check_output(job)
+
+
+# An I/O error on one path never selects another input.
+
+
+def inject_error(cluster, path, system_call, occurrence):
+    """Applies to the commands that `cluster` runs from now on. Returns the path of their trace."""
+    trace_path = cluster.directory / "trace"
+    cluster.prefix = ("strace", "--follow-forks", "-o", trace_path, "--trace-path", path,
+                      f"--trace={system_call}",
+                      f"--inject={system_call}:error=ESTALE:when={occurrence}")
+    return trace_path
+
+
+@pytest.mark.parametrize("occurrence", [1, 2])
+def test_failed_readlink_does_not_disable_an_exclusion(cluster, storage, occurrence):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("scans/a.dat", "scans/test.dat")
+    (storage.root / "today").symlink_to("scans")
+    options = ["--exclude", tree.get_url("scans/test.dat")]
+    trace_path = inject_error(cluster, storage.root / "today", "readlink", occurrence)
+    result = tree.submit(tree.create_job(["today"], options=options), expected_status=None)
+    assert "INJECTED" in trace_path.read_text()
+    assert result.returncode == 3 and "ESTALE" in result.stderr
+    cluster.prefix = ()
+    tree.sort(["today"], "output", ["scans/a.dat"], options)
+
+
+def test_merge_is_refused_if_the_staging_directory_of_a_night_is_unreadable(cluster, storage):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("01/a.dat", "02/a.dat")
+    tree.sort(["01"], "sorted/01", ["01/a.dat"])
+    tree.submit(tree.create_job(["02"], "sorted/02", options=["--prepare"]), expected_status=0)
+    [staging_path] = (storage.root / "sorted").glob(".02.*")
+    trace_path = inject_error(cluster, staging_path, "statx", "1+")
+    result = cluster.run_command("sort", *tree.create_job(["sorted/0*"], "month").get_options(),
+                                 "--dry-run", expected_status=None)
+    assert "INJECTED" in trace_path.read_text()
+    assert result.returncode == 2 and staging_path.name in result.stderr

@@ -1,4 +1,4 @@
-"""Submissions take a bounded amount of the coordinator's memory, and end with their clients."""
+"""Submissions and their checks take bounded memory, and never block the coordinator."""
 
 import pytest
 
@@ -58,3 +58,21 @@ def test_files_with_long_zstd_windows_are_read_one_at_a_time(cluster):
         tree.storage.write_file(path, content)
     tree.submit(job, 0)  # It compares the content of each new version.
     assert coordinator.get_peak_rss_bytes() - initial_bytes < 2 * window_bytes
+
+
+# The duplicate check can take minutes, so it must not block the coordinator.
+
+
+def test_coordinator_runs_during_the_duplicate_check(cluster):
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.duplicate_check"))
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.write_records("in/b.dat", tree.records["in/a.dat"])
+    job = tree.create_job(["in"])
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.duplicate_check", "block")
+    assert cluster.get_status(job_id)["state"] == "running"
+    gate.open()
+    assert b"input_duplicate" in tree.submit(job, expected_status=1).stdout

@@ -6,7 +6,7 @@ import shlex
 
 import pytest
 
-from support.checker import check_output
+from support.checker import check_no_output, check_output
 from support.cluster import REPOSITORY
 from support.records import KEY, create_job, make_records
 
@@ -177,3 +177,28 @@ def test_empty_directory_needs_allow_empty_and_an_absent_one_is_refused(cluster,
     cluster.run_command(*SORT.split(), "--workers", 1, expected_status=2)
     cluster.run_command(*SORT.split(), "--workers", 1, "--allow-empty")
     assert json.loads(storage.read_file("output/_manifest.json"))["ranges"] == []
+
+
+# The options of release 1.3 that datasets replace are refused with their upgrade step.
+
+VALUE_OPTIONS = ["exclude-sorted", "series", "inherit-options", "inherit-exclude",
+                 "check-exclusions"]
+FLAGS = ["replace-exclusions", "record-exclusions"]
+
+
+@pytest.mark.parametrize("command", [("sort",), ("submit",)],
+                         ids=["sort", "submit"])
+def test_removed_option_names_its_upgrade_step(cluster, command):
+    job = create_job(cluster.storage, make_records(10))
+    if command == ("submit",):
+        command += tuple(cluster.get_coordinator_option())
+    config_path = cluster.directory / "job.toml"
+    for name in VALUE_OPTIONS + FLAGS:
+        config_path.write_text(f"{name.replace('-', '_')} = {'true' if name in FLAGS else '[1]'}\n")
+        for arguments in ([f"--{name}", *["night"] * (name not in FLAGS)],
+                          ["--config", config_path]):
+            message = cluster.run_command(*command, *job.get_options(), *arguments,
+                                          expected_status=2).stderr
+            assert f"--{name}: this option was removed" in message and "dataset sync" in message
+    assert "--exclude-sorted" not in cluster.run_command(command[0], "--help").stdout.decode()
+    check_no_output(job)

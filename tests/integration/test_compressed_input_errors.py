@@ -2,17 +2,21 @@
 
 import io
 import json
+import struct
 import tarfile
 import tempfile
 import zipfile
 from pathlib import Path
 
 import pytest
+import xxhash
 
 from support.checker import check_no_output, check_output
-from support.compressors import (COMPRESSORS, compress_gzip, compress_seekable, compress_zstd,
-                                 create_compressed_job, make_compressible_records, run_compressor)
-from support.records import Job
+from support.compressors import (COMPRESSORS, compress_gzip, compress_pzstd, compress_seekable,
+                                 compress_zstd, create_compressed_job, encode_seek_table,
+                                 make_compressible_records, run_compressor, split_content)
+from support.inputs import InputTree
+from support.records import Job, make_random_records, make_records
 
 RECORDS = make_compressible_records(30_000)
 CONTENT = RECORDS.tobytes()
@@ -156,3 +160,63 @@ def test_verify_names_a_damaged_input_file(cluster):
             result = cluster.run_command("verify", cluster.storage.get_url("output"), *options,
                                          expected_status=1)
             assert f"{path}: the gzip stream is {cause}" in result.stderr
+
+
+# A compressed file that ends at a frame boundary is refused if its format shows the loss.
+
+PZSTD_HEADER_BYTES = 12
+
+
+@pytest.mark.parametrize("frame_count", [0, 1])
+def test_pzstd_file_that_ends_after_a_header_is_truncated(cluster, frame_count):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat")
+    frames = [compress_pzstd(make_records(100, seed=seed).tobytes()) for seed in (11, 13)]
+    tree.storage.write_file("input/b.zst", b"".join(frames[:frame_count])
+                            + frames[frame_count][:PZSTD_HEADER_BYTES])
+    result = tree.submit(tree.create_job(["input"]), expected_status=None)
+    assert result.returncode in (1, 2)
+    assert "b.zst" in result.stderr and "truncated" in result.stderr
+
+
+def test_other_file_may_end_with_a_skippable_frame(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.records["input/a.zst"] = records = make_records(100)
+    tree.storage.write_file("input/a.zst", compress_zstd(records.tobytes())
+                            + struct.pack("<III", 0x184D2A50, 4, 0))
+    tree.sort(["input"], "output", ["input/a.zst"])
+
+
+# A seekable zstd file may have its checksums in the seek table instead of its frames.
+
+
+def compress_with_table(content, damaged_index=None):
+    """Every second frame has a checksum of its own too."""
+    parts = split_content(content, len(content) // 8 + 7)
+    frames = [bytearray(compress_zstd(part, "--check" if index % 2 else "--no-check"))
+              for index, part in enumerate(parts)]
+    if damaged_index is not None:
+        frames[damaged_index][-5] ^= 1  # Incompressible content is stored unchanged.
+    return b"".join(frames) + encode_seek_table(
+        [(len(frame), len(part), xxhash.xxh64_intdigest(part) % 2**32)
+         for frame, part in zip(frames, parts)])
+
+
+@pytest.mark.parametrize("record_count, copy_count", [(4000, 1), (4000, 2), (300_000, 1)],
+                         ids=["whole", "concatenated", "divided"])
+def test_changed_bit_in_any_frame_is_found(cluster, record_count, copy_count):
+    cluster.start(2)
+    tree = InputTree(cluster)
+    records = tree.records["in/a.zst"] = make_random_records(record_count)
+    first, *others = split_content(records.tobytes(), records.nbytes // copy_count)
+    rest = b"".join(map(compress_with_table, others))
+    tree.storage.write_file("in/a.zst", compress_with_table(first) + rest)
+    tree.sort(["in"], "intact", ["in/a.zst"])
+    assert (json.loads(tree.last_result.stdout)["maps"]["total"] > 1) == (record_count > 4000)
+    for index in range(0, 8, 2):
+        tree.storage.write_file("in/a.zst", compress_with_table(first, index) + rest)
+        result = tree.submit(tree.create_job(["in"], f"damaged-{index}"), expected_status=None)
+        assert result.returncode in (1, 2)
+        assert "differ from the checksums in the seek table" in result.stderr

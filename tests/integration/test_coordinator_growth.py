@@ -1,14 +1,17 @@
-"""The coordinator's memory and log grow by a small constant for each range, run and file."""
+"""The coordinator's memory and log grow by a small constant for each range, run and job."""
 
 import base64
+import contextlib
 import tempfile
 from collections import defaultdict
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from support.checker import check_output, read_manifest
 from support.datasets import check_sorted_content
+from support.long_input_list import write_list_of_long_paths
 from support.namespace import Namespace
 from support.peak_memory import measure_peak_rss_bytes
 from support.process import wait_until
@@ -136,3 +139,31 @@ def test_memory_is_bounded_for_each_file_with_a_sketch(cluster, storage):
     check_output(job)
     assert (peak_rss_bytes[1] - peak_rss_bytes[0]
             <= MAX_RSS_BYTES_PER_SKETCHED_FILE * (file_counts[1] - file_counts[0]))
+
+
+# What finished jobs keep in the coordinator's state.
+
+
+def test_state_does_not_keep_the_input_lists_of_finished_jobs(cluster):
+    job_count = 10
+    list_path = write_list_of_long_paths(cluster, 400)
+    cluster.start_coordinator()
+    for index in range(job_count):
+        status = cluster.run_client("submit", "--input-list", list_path, "--key", KEY, "--detach",
+                                    "--output", cluster.storage.get_url(f"output-{index}"))
+        cluster.run_client("cancel", status["job_id"])
+    state_directory = cluster.storage.root / "state"
+    old_paths = set()
+    for path in state_directory.iterdir():
+        # The running coordinator renames temporary files, and deletes segments.
+        with contextlib.suppress(FileNotFoundError):
+            if path.stat().st_size > 10**6:
+                old_paths.add(path)
+    assert old_paths
+    wait_until(lambda: cluster.sync_state_log() or not any(map(Path.exists, old_paths)),
+               "a snapshot replaces the segments of the jobs")
+    cluster.coordinators[0].kill()
+    state_bytes = sum(path.stat().st_size for path in state_directory.iterdir())
+    assert state_bytes < job_count * list_path.stat().st_size / 2
+    cluster.coordinators[0].start()
+    assert len(cluster.run_client("status")["jobs"]) == job_count

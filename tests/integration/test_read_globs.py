@@ -10,6 +10,7 @@ import pytest
 import rangesort
 from support.cluster import BINARY
 from support.gated_job import GatedJob
+from support.inputs import InputTree
 from support.outputs import get_output_url, publish_records
 from support.process import wait_until
 from support.reader_warnings import call_with_warnings, list_warnings
@@ -406,3 +407,22 @@ def test_merge_says_how_to_remove_the_marker_of_an_unknown_job(cluster, storage)
     assert str(marker_path) in message and "delete it" in message
     marker_path.rmdir()
     cluster.run_job(merge)
+
+
+# In a versioned bucket, MinIO still lists the prefix of a deleted output.
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_glob_does_not_match_a_deleted_output(cluster, storage):
+    storage.client.put_bucket_versioning(Bucket=storage.bucket,
+                                         VersioningConfiguration={"Status": "Enabled"})
+    cluster.start(1)
+    tree = InputTree(cluster)
+    for night in ("01", "02"):
+        tree.write_files(f"in/{night}/a.dat")
+        tree.sort([f"in/{night}"], f"sorted/{night}", [f"in/{night}/a.dat"])
+    storage.delete_directory("sorted/02")
+    glob = tree.get_url("sorted/*")
+    assert cluster.run_command("read", glob).stderr == ""
+    assert call_with_warnings(rangesort.find_outputs, glob) == ([tree.get_url("sorted/01")], [])
+    tree.sort(["sorted/*"], "merged", ["in/01/a.dat"])
