@@ -112,6 +112,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [operator-trial](operator-trial.md): the signals that a night with faults lacked.
 - [status-estimates](status-estimates.md): speed, finish time and the deadline warning.
 - [status-page](status-page.md): refreshing the page during faults.
+- [manual-details](manual-details.md): internals and exceptions that were cut from the manual.
 - [manual](manual.md): what the manual keeps, and where the rest went.
 
 ## Testing and measurement

@@ -61,3 +61,15 @@ lists would have lowered the count, since `wc` counts each `|`, and changed noth
 
 A script looked up each code span of the manual in the source. It found one message of the runbook
 that the program no longer prints. The state's format version was given as 4, and is 5.
+
+## The second cut, from 22,100 words
+
+| Text | Choice | Why |
+|---|---|---|
+| The manifest's members | `manifest.schema.json`; the page keeps those that users read | Both described them. |
+| Encodings that only rangesort reads: column frames, source columns, the text block index, the input list's samples, status events | Comments at the top of their source files | They change with that code. Block checksums stay, since an independent reader needs them. |
+| The commit's transitions | `output_commit.cc` | Likewise |
+| Lists of names, variables and exceptions | One sentence, and [manual-details.md](manual-details.md) | The error message or `--help` names the case. |
+| The changelog's 20 upgrade steps | The common ones stay; the others are in "Upgrading" | The entry had 1,080 words. |
+
+About 1,300 of the words that left `docs/*.md` were thus moved into the schema and the source, not saved.

@@ -1,3 +1,13 @@
+// The events, each a JSON object with these members:
+//
+// - `warnings`: Their texts.
+// - `key_fields`, `table_fields`: `name`, `offset`, `length`, `type` and `is_descending` of each,
+//   before the first record.
+// - `text_format`: Replaces both for text: the format, header, columns and key fields.
+// - `version`, `is_shardable`, `outputs`: With `--list-outputs`; each output has `url`,
+//   `pinned_url` and `manifest`.
+// - `since_version`: The number that `--since` names.
+// - `error`: Last: as with `--json`, or `null`. Without it, the records are incomplete.
 #include "cli/status_events.h"
 
 #include <nlohmann/json.hpp>

@@ -1,5 +1,26 @@
 // Compresses fixed-width records field by field, for runs and for column frames. A payload is a
-// stored format: see "Column frames" in docs/formats.md. Measurements: journal/field-codec.md.
+// stored format. Measurements: journal/field-codec.md.
+//
+// Integers are little-endian; a number in parentheses is a size in bytes. A column frame is `8e 52
+// 53 43 04`, the record size (4), the record count (4), the payload's size (4), the payload, and
+// the low half (4) of the records' XXH3-64.
+//
+// The payload is the table of the records, then 8 zero bytes. A table is its fields from left to
+// right. A field is its kind (1), its size `S` (1), and the following. An array is packed from the
+// least significant bit, and padded to a byte.
+//
+// - 0, constant: The value (`S`).
+// - 1, bits: A mask (`S`), the bits outside it (`S`), and an array of each row's bits inside it.
+// - 2, deltas: The format (1): 0 for big-endian, 1 for little-endian, 2 for ASCII digits. A width
+//   (1), an exception count (2), an array of each row's number less the previous one modulo 2^64,
+//   then each exception's row (2) and value (`S`). Exceptions, such as row 0, ignore the array.
+// - 3, runs: A width (1), a run count (2), an array of each run's length less 1, and the table of
+//   their values.
+// - 4, dictionary: A value count `N` (2), an array of each row's index in the bits that `N - 1`
+//   needs, and the table of the values.
+// - 5, text: A delimiter (1), a padding byte (1), a token count (1), and that many tables of 16
+//   bytes. A value is its tokens, each up to and including its first delimiter, cut or padded to
+//   `S`.
 #pragma once
 
 #include <cstddef>

@@ -13,7 +13,7 @@ namespace rangesort::columnar {
 
 inline constexpr size_t kMaxFieldBytes = 255;
 
-// See docs/formats.md. The values are stored.
+// See codec.h. The values are stored.
 enum class FieldKind : uint8_t { kConstant, kBits, kDeltas, kRuns, kDictionary, kText };
 
 struct FieldPlan;

@@ -1,4 +1,4 @@
-// Writes the tables of a payload. See docs/formats.md.
+// Writes the tables of a payload. See codec.h.
 #pragma once
 
 #include <cstddef>

@@ -1,3 +1,7 @@
+// The stored format. A block of text has 256 KiB, wherever its records end. Its checksum is
+// followed by 8 bytes `p`, and includes their XXH3-64 as a further term. `p >> 19` records of the
+// file start before the block. The low 19 bits are the offset of the first that starts in it, or
+// 262,144 if none does.
 #include "output/block_index.h"
 
 #include <xxhash.h>

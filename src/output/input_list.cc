@@ -1,3 +1,52 @@
+// The stored format of _inputs.json.
+//
+// - `format_version`: 1.
+// - `record_terminator`, `header_bytes`, `header_prefix`, `duplicate_files`, `max_bad_files`,
+//   `include`, `allow_overlap`, `exclude`, `trailer_bytes`, `require_checksums`: The job's options;
+//   the last two are absent if 0 or false.
+// - `output`: The URL at which the output was published.
+// - `files[].url`, `size_bytes`, `version`: In input order, with the stored size. `version` is the
+//   ETag or `MTIME:INODE:CTIME`.
+// - `files[].compression`, `decompressed_bytes`: Only for a `gzip` or `zstd` file. Inherited
+//   sources have only the second.
+// - `files[].header_bytes`, `trailer_bytes`: Absent if 0. Sizes include both; checksums do not.
+// - `files[].sha256`, `md5` and so on: The hash from a checksum file that the job has confirmed, in
+//   hexadecimal.
+// - `files[].checksum`, `first_record_checksum`: The manifest's kind of checksum, of the file and
+//   of its first record. Absent if unknown.
+// - `files[].record_count`, `identity_checksum`; `max_bad_records`: Only for text. The second is
+//   like `checksum`, with the rejected records, and with LF for CR LF.
+// - `files[].sketch`, `segment_hashes`: Samples for the overlap rule: little-endian 32-bit values
+//   in base64, defined below.
+// - `files[].window_hashes`, `window_size_bits`: Likewise. Absent for under 4 windows, and if the
+//   list would exceed 384 MiB with them.
+// - `files[].head_hashes`, `body_hashes`: Instead of those in a file of at most 16 records, and in
+//   a list of over 300,000 sources. The `segment_hashes` of the records at indexes 1 to 15, and
+//   after filler of those at 16, 32, 64 and so on, as 8 hex digits each.
+// - `files[].tail_checksum`: XXH3-64 of the little-endian 32-bit hashes of the last 16 records.
+//   Only if at least 9 of them are distinct.
+// - `files[].ordered_checksum`: Depends on the order of the records too.
+// - `files[].output`: The earlier output whose range this is. Such a file is no source.
+// - `inherited_sources`: The earlier outputs' sources, in the form of `files`.
+// - `unknown_sources`: URLs of earlier outputs whose sources are unknown, or that were read only in
+//   part. A pinned URL with a version refers to its dataset's tables.
+// - `skipped_files[].url`, `reason`: `hidden`, `checksums`, `excluded`, `unlisted`, `duplicate` or
+//   `recorded` (with its `version`; the dataset's log has the cause).
+// - `list_checksum`: Computed like `manifest_checksum`.
+//
+// A record's hash is its XXH3-64. Let `round(x, b)` be `(s << b) + (x >> s)`, where `s` is the
+// number of bits of `x` beyond `b + 1`.
+//
+// - `sketch` has the 64 smallest distinct values of `round(hash rotated by 32 bits, 25)`, in order,
+//   or up to 4,096 in a file that is large for its job. Each is doubled, and 1 is added if it
+//   occurs more than once.
+// - `segment_hashes` has, for each segment, the smallest low half of its records' hashes. The
+//   record at index `i` is in segment `round(i, 3)`. From 16 on, a segment whose number is a
+//   multiple of 8 has only its first record, and the next segment has the others. In text, a record
+//   after the first 16 has its offset from the header's end as its index, and a segment without a
+//   record has 2^32 - 1.
+// - `window_hashes` has, for each 2^`window_size_bits` bytes of records, the smallest `round(hash ^
+//   (previous record's hash << 32), 26)` of those that start there, or 2^32 - 1.
 #include "output/input_list.h"
 
 #include <absl/container/flat_hash_set.h>

@@ -1,3 +1,13 @@
+// The stored format of a source column. It gives each record's source index, below `source_count`.
+// The dataset's log says which file an index stands for. An output of one source needs no file.
+//
+// A range's file has one block for every 4,096 records. A block is an array of their indexes, each
+// in the bits that `source_count - 1` needs and packed from the least significant bit, then a
+// checksum of 8 bytes. That covers the array, the range's `seed` and the index of the block's first
+// record.
+//
+// `sources.checksum` is the sum modulo 2^64 of each record's XXH3-64 times its index. A commit and
+// `verify` check it. A read needs the column only if it omits sources.
 #include "output/source_column.h"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-"""Reads the files of `--compression columns` without rangesort, as docs/formats.md describes."""
+"""Reads the files of `--compression columns` without rangesort, as columnar/codec.h specifies."""
 
 import io
 import struct

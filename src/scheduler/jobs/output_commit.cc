@@ -1,3 +1,19 @@
+// Every leader starts in the state preparing. The transitions are:
+// - preparing -> staging: staging directory exists
+// - staging -> preparing: a reduce fails
+// - staging -> verifying: every range accepted
+// - verifying -> checking: every range read, or one damaged
+// - checking -> preparing: damaged ranges revoked
+// - checking -> comparing
+// - comparing -> deciding: commit record appended
+// - deciding -> publishing: record durable
+// - publishing -> publishing: outcome unknown
+// - publishing -> checking: check older than 2 s
+// - publishing -> preparing: damaged ranges revoked
+// - publishing -> published: manifest and dataset commit durable
+// - preparing -> published: own manifest found
+// - checking -> failed: other data, wrong totals, or an aborted transaction
+// - publishing -> failed: rejected
 #include "scheduler/jobs/output_commit.h"
 
 #include <algorithm>

@@ -14,7 +14,7 @@
 namespace rangesort::scheduler {
 
 // Takes a job's output from an empty staging directory to a published manifest. Errors go to
-// ExecutionContext::error. docs/architecture.md has a diagram of the states.
+// ExecutionContext::error. output_commit.cc lists the transitions between the states.
 class OutputCommit {
  public:
   enum class State {

@@ -1,4 +1,4 @@
-// One test for each transition of the diagram in docs/architecture.md.
+// One test for each transition that output_commit.cc lists.
 #include <gmock/gmock.h>
 
 #include "scheduler/jobs/test_commit_fixture.h"
