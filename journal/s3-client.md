@@ -43,7 +43,16 @@ After `ConditionalRequestConflict`, Amazon S3 requires a new upload. The client 
 
 ## Settings of the AWS environment
 
-An audit against botocore found settings that were ignored without a message, among them FIPS endpoints. Each setting that selects a host, a trusted authority or a signature is now honoured or refused. Those for retries, timeouts, checksums and proxies are not read: they are often set for other programs on the host, and refusing them would stop jobs that work. The host names follow Amazon's published partitions, and none was contacted.
+An audit against botocore found settings that were ignored without a message, among them FIPS endpoints. The host names follow Amazon's published partitions, and none was contacted. `src/storage/unsupported_settings.cc` has those that are not honoured.
+
+| Setting | Options | Decision |
+|---|---|---|
+| Another host or signature, such as acceleration | | Refused |
+| Retries, timeouts, checksums, transfer sizes | They are usually set for other programs on the host, and cannot change a result. Refusing them stops jobs that work. Honouring `max_attempts = 1` would turn one lost packet into a repeated task, and without upload checksums a bit flipped in transit is found only by the read-back. | One warning in each process, which says what applies instead |
+| `HTTPS_PROXY`, `HTTP_PROXY` | Honouring it would silently send the terabytes of a job that works through a proxy. Ignoring it bypasses a route that may be policy, or ends in a timeout that names no cause. | Refused if it applies to the store or the token service: the scheme matches, the host is not loopback, and neither `NO_PROXY` nor `no_proxy` has it. The agents of a container or an instance are local, and exempt. |
+| `AWS_SECURITY_TOKEN` | botocore prefers it to `AWS_SESSION_TOKEN`, so a stale value would break a job that works. | Honoured if there is no session token |
+
+Amazon's reply to a throttled HEAD has no code, so a 503 with a request id counts as throttling, unless MinIO's header names another cause. A URL with `//` in its key stays refused, with advice: an empty shell variable is its usual cause, and a gateway that merges slashes would let an input alias an output.
 
 ## Mistakes
 

@@ -1,3 +1,4 @@
+#include "base/s3_url.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/sort_streams.h"
@@ -7,6 +8,7 @@
 #include "launcher/temporary_cluster.h"
 #include "output/manifest.h"
 #include "proto/persistent_state.h"
+#include "storage/s3_settings.h"
 
 namespace rangesort::cli {
 namespace {
@@ -155,6 +157,10 @@ Result<console::ExitStatus> run_sort(const CommandOptions& given_options) {
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
   request.set_expected_worker_count(options.worker_count);
   request.set_stops_with_client(true);
+  // The logs of the processes that use the store are temporary.
+  if (is_s3_url(request.output_url()) || std::ranges::any_of(request.input_urls(), is_s3_url)) {
+    storage::log_setting_warnings();
+  }
   RS_ASSIGN_OR_RETURN(
       launcher::SortDirectories directories,
       launcher::SortDirectories::locate(request.output_url(), options.worker.scratch_directories,

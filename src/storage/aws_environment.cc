@@ -82,18 +82,23 @@ Result<std::string> AwsEnvironment::get_setting(std::initializer_list<const char
   return profile[key];
 }
 
+Result<AwsEnvironment::Setting> AwsEnvironment::find_setting(const char* name,
+                                                             const char* key) const {
+  if (const std::string value = name == nullptr ? "" : get_value({name}); !value.empty()) {
+    return Setting{value, fmt::format("{}={}", name, value)};
+  }
+  RS_ASSIGN_OR_RETURN(const std::string value, get_setting({}, key));
+  return Setting{value, fmt::format("{}={} of profile={}", key, value, get_profile_name())};
+}
+
 Result<std::string> AwsEnvironment::get_choice(
     const char* name, const char* key, std::initializer_list<std::string_view> values) const {
-  const bool is_variable = name != nullptr && !get_value({name}).empty();
-  RS_ASSIGN_OR_RETURN(const std::string text,
-                      is_variable ? get_value({name}) : get_setting({}, key));
-  if (text.empty()) return std::string(*values.begin());
-  std::string value = absl::AsciiStrToLower(text);
+  RS_ASSIGN_OR_RETURN(const Setting setting, find_setting(name, key));
+  if (setting.value.empty()) return std::string(*values.begin());
+  std::string value = absl::AsciiStrToLower(setting.value);
   if (std::ranges::count(values, value) > 0) return value;
-  return make_error(StatusCode::kInvalidArgument, "{}={}{} is not supported: expected {}",
-                    is_variable ? name : key, text,
-                    is_variable ? "" : " of profile=" + get_profile_name(),
-                    fmt::format("{}", fmt::join(values, " or ")));
+  return make_error(StatusCode::kInvalidArgument, "{} is not supported: expected {}",
+                    setting.description, fmt::format("{}", fmt::join(values, " or ")));
 }
 
 Result<EndpointVariant> AwsEnvironment::get_endpoint_variant(const std::string& service) const {
@@ -194,6 +199,7 @@ Result<AwsEnvironment::Profile> AwsEnvironment::read_profile() const {
   if (profile.contains("aws_access_key_id")) {
     config.erase("aws_secret_access_key");
     config.erase("aws_session_token");
+    config.erase("aws_security_token");
   }
   profile.merge(config);
   if (!profile.empty() || name == "default") return profile;

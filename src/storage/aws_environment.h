@@ -20,6 +20,11 @@ class AwsEnvironment {
   // Names are in lower case; OUTER.INNER if nested.
   using Profile = std::map<std::string, std::string>;
 
+  struct Setting {
+    std::string value;
+    std::string description;  // NAME=VALUE, and the profile if that is its source.
+  };
+
   // `get_variable` behaves like getenv.
   explicit AwsEnvironment(std::function<const char*(const char*)> get_variable)
       : get_variable_(std::move(get_variable)) {}
@@ -32,8 +37,11 @@ class AwsEnvironment {
   // Returns get_value(names), or else the profile's entry `key`.
   Result<std::string> get_setting(std::initializer_list<const char*> names, const char* key) const;
 
-  // Returns get_setting in lower case, which must be one of `values`. The first is the default.
-  // `name` is null for a setting without a variable.
+  // As get_setting. `name` is null for a setting without a variable.
+  Result<Setting> find_setting(const char* name, const char* key) const;
+
+  // Returns the value of find_setting in lower case, which must be one of `values`. The first is
+  // the default.
   Result<std::string> get_choice(const char* name, const char* key,
                                  std::initializer_list<std::string_view> values) const;
 

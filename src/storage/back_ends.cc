@@ -20,6 +20,7 @@ Result<OutputStorage*> get_s3_storage() {
   if (storage == nullptr) {
     RS_ASSIGN_OR_RETURN(const S3Settings settings, read_s3_settings(std::getenv));
     RS_ASSIGN_OR_RETURN(std::unique_ptr<S3Client> client, S3Client::create(settings));
+    log_setting_warnings();
     storage = new S3Storage(std::move(client));
   }
   return storage;

@@ -18,6 +18,7 @@ Result<S3Credentials> read_profile_keys(const AwsEnvironment& environment) {
   RS_ASSIGN_OR_RETURN(Profile profile, environment.read_profile());
   S3Credentials credentials{profile["aws_access_key_id"], profile["aws_secret_access_key"],
                             profile["aws_session_token"]};
+  if (credentials.session_token.empty()) credentials.session_token = profile["aws_security_token"];
   if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
     return make_profile_error(environment);
   }
@@ -88,7 +89,7 @@ Result<std::unique_ptr<CredentialCache>> load_credentials(const S3Settings& sett
   if (const std::string key_id = environment.get_value({"AWS_ACCESS_KEY_ID"}); !key_id.empty()) {
     return std::make_unique<CredentialCache>(
         S3Credentials{key_id, environment.get_value({"AWS_SECRET_ACCESS_KEY"}),
-                      environment.get_value({"AWS_SESSION_TOKEN"})},
+                      environment.get_value({"AWS_SESSION_TOKEN", "AWS_SECURITY_TOKEN"})},
         nullptr);
   }
   const Result<CredentialFetcher> fetcher = select_fetcher(settings);

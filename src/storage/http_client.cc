@@ -285,6 +285,10 @@ Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
       const Clock::duration latency = Clock::now() - start_time;
       Result<HttpClientResponse> response = exchange->finish(timeout);
       exchanges.erase(exchange);
+      if (response.ok()) {
+        response->longest_wait = std::max(response->longest_wait,
+                                          std::chrono::round<std::chrono::milliseconds>(latency));
+      }
       if (!is_transient_failure(response)) hedging_policy_.record_latency(latency);
       if (!is_transient_failure(response) || exchanges.empty()) return response;
     } else if (Clock::now() >= deadline) {

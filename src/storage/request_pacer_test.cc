@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/s3_client.h"
+
 namespace rangesort::storage {
 namespace {
 
@@ -50,6 +52,20 @@ TEST(RequestPacerTest, CountsConcurrentRefusalsOnce) {
   for (int index = 0; index < 100; ++index) pacer.record_throttling(start_time, start_time + 1s);
   EXPECT_EQ(pacer.try_start_request(start_time + 1s), std::nullopt);
   EXPECT_EQ(pacer.try_start_request(start_time + 1s), 1ms);
+}
+
+TEST(RequestPacerTest, RecognizesThrottledHeadByItsHeaders) {
+  const auto is_throttled_head = [](unsigned status_code, HttpHeaders headers) {
+    return is_throttling({.http = {.method = "HEAD"}},
+                         {.http = {.status_code = status_code, .headers = std::move(headers)}});
+  };
+  EXPECT_TRUE(is_throttled_head(503, {{"x-amz-request-id", "1"}}));
+  EXPECT_TRUE(
+      is_throttled_head(503, {{"x-amz-request-id", "1"}, {"x-minio-error-code", "SlowDown"}}));
+  EXPECT_FALSE(
+      is_throttled_head(503, {{"x-amz-request-id", "1"}, {"x-minio-error-code", "SlowDownRead"}}));
+  EXPECT_FALSE(is_throttled_head(500, {{"x-amz-request-id", "1"}}));
+  EXPECT_FALSE(is_throttled_head(503, {}));  // A gateway without a backend.
 }
 
 }  // namespace

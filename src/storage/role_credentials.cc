@@ -15,6 +15,7 @@
 #include "storage/retry_period.h"
 #include "storage/s3_signature.h"
 #include "storage/throttling.h"
+#include "storage/unsupported_settings.h"
 
 namespace rangesort::storage {
 namespace {
@@ -204,6 +205,7 @@ Result<S3Credentials> assume_role(const AwsEnvironment& environment, const std::
       environment.get_choice("AWS_STS_REGIONAL_ENDPOINTS", "sts_regional_endpoints", {"regional"})
           .status());
   const HttpUrl url = custom_url.value_or(make_https_url(get_amazon_sts_host(region, variant)));
+  RS_RETURN_IF_ERROR(check_direct_route(environment, url));
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
                       ServiceClient::create(environment, "the token service", url));
   // The token is rotated, so it is read for each request.

@@ -34,13 +34,9 @@ constexpr milliseconds kInitialRetryPeriod = 3s;
 constexpr Backoff kRetryBackoff(20ms, 2s, Backoff::Jitter::kFull);
 // Less than a standby waits for a silent leader, so no successor has written within this time.
 constexpr milliseconds kMaxAbsenceAge = 2s;
+// Tells a stall of the store from one of the cluster.
+constexpr milliseconds kMinLoggedWait = 5s;
 constexpr size_t kMaxServerMessageBytes = 400;
-
-// MinIO's SlowDownRead and SlowDownWrite report a lost quorum, which fewer requests do not restore.
-bool is_throttling(unsigned http_status, std::string_view error_code) {
-  return http_status == 429 || error_code == "SlowDown" ||
-         error_code.ends_with("ThrottlingException");
-}
 
 StatusCode classify_reply(const S3Request& request, const S3Response& response) {
   const unsigned http_status = response.http.status_code;
@@ -167,6 +163,19 @@ std::string describe_reply(const S3Response& response, const std::string& config
 
 }  // namespace
 
+// MinIO's SlowDownRead and SlowDownWrite report a lost quorum, which fewer requests do not restore.
+bool is_throttling(const S3Request& request, const S3Response& response) {
+  std::string error_code = response.get_field("Code");
+  // The reply to a HEAD has no body. MinIO sends the code in a header, and Amazon S3 sends none.
+  if (request.http.method == "HEAD" && response.http.status_code == 503 &&
+      !response.http.get_header("x-amz-request-id").empty()) {
+    error_code = response.http.get_header("x-minio-error-code");
+    if (error_code.empty()) return true;
+  }
+  return response.http.status_code == 429 || error_code == "SlowDown" ||
+         error_code.ends_with("ThrottlingException");
+}
+
 std::string get_s3_bucket(const std::string& url) {
   return url.substr(0, url.find('/', kS3Scheme.size())).substr(kS3Scheme.size());
 }
@@ -203,6 +212,10 @@ Result<S3Response> S3Client::send_request(S3Request request) {
     if (response.ok()) response->was_retried = attempt_count > 1;
     if (response.ok() && request.http.stream_body) {
       upload_timeout_.record_longest_wait(response->http.longest_wait);
+    }
+    if (response.ok() && response->http.longest_wait >= kMinLoggedWait) {
+      log_warning("slow S3 request method={} url={} longest_wait_ms={}", request.http.method,
+                  request.url, response->http.longest_wait.count());
     }
     // The refusal of a retry does not show that the store will not apply an earlier attempt.
     if (attempt_count > 1 && request.http.headers.contains("if-none-match") && !response.ok() &&
@@ -275,7 +288,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
     return response;
   }
   const std::string error_code = response.get_field("Code");
-  if (is_throttling(response.http.status_code, error_code)) {
+  if (is_throttling(request, response)) {
     pacer_.record_throttling(start_time, std::chrono::steady_clock::now());
     return mark_throttled(
         make_request_error(StatusCode::kUnavailable, describe_reply(response, settings_.region)));

@@ -55,6 +55,9 @@ struct S3Response {
   bool was_retried = false;
 };
 
+// Returns whether the store has refused `request` only because of the request rate.
+bool is_throttling(const S3Request& request, const S3Response& response);
+
 // These return the components of s3://BUCKET/KEY. The key may be empty.
 std::string get_s3_bucket(const std::string& url);
 std::string get_s3_key(const std::string& url);

@@ -3,6 +3,11 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <mutex>
+
+#include "base/logging.h"
+#include "storage/unsupported_settings.h"
 
 namespace rangesort::storage {
 namespace {
@@ -13,21 +18,9 @@ bool has_only_alphanumerics_or(std::string_view text, std::string_view punctuati
   });
 }
 
-Status check_unsupported_settings(const AwsEnvironment& environment) {
-  static constexpr struct {
-    const char* name;
-    const char* key;
-    std::string_view supported_value;
-  } kSettings[] = {
-      {"AWS_S3_US_EAST_1_REGIONAL_ENDPOINT", "s3.us_east_1_regional_endpoint", "regional"},
-      {nullptr, "s3.use_accelerate_endpoint", "false"},
-      {nullptr, "s3.payload_signing_enabled", "false"},
-      {nullptr, "s3.signature_version", "s3v4"},
-  };
-  for (const auto& [name, key, supported_value] : kSettings) {
-    RS_RETURN_IF_ERROR(environment.get_choice(name, key, {supported_value}).status());
-  }
-  return {};
+HttpUrl get_service_url(const S3Settings& settings) {
+  return settings.custom_endpoint.value_or(
+      make_https_url(get_amazon_s3_host(settings.region, settings.variant)));
 }
 
 Status read_addressing_style(S3Settings& settings) {
@@ -71,7 +64,7 @@ Status read_encryption_headers(S3Settings& settings) {
 }  // namespace
 
 S3Endpoint S3Settings::get_endpoint(const std::string& bucket) const {
-  const HttpUrl url = custom_endpoint.value_or(make_https_url(get_amazon_s3_host(region, variant)));
+  const HttpUrl url = get_service_url(*this);
   // The wildcard certificate covers one lower-case DNS label.
   const bool is_label =
       has_only_alphanumerics_or(bucket, "-") && bucket == absl::AsciiStrToLower(bucket);
@@ -93,13 +86,23 @@ Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)
   RS_ASSIGN_OR_RETURN(settings.variant, environment.get_endpoint_variant("s3"));
   RS_RETURN_IF_ERROR(read_addressing_style(settings));
   RS_RETURN_IF_ERROR(read_encryption_headers(settings));
-  RS_RETURN_IF_ERROR(check_unsupported_settings(environment));
+  RS_ASSIGN_OR_RETURN(settings.warnings, check_unsupported_settings(environment));
+  RS_RETURN_IF_ERROR(check_direct_route(environment, get_service_url(settings)));
   if (environment.get_value({"AWS_ACCESS_KEY_ID"}).empty() !=
       environment.get_value({"AWS_SECRET_ACCESS_KEY"}).empty()) {
     return make_error(StatusCode::kInvalidArgument,
                       "only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set");
   }
   return settings;
+}
+
+void log_setting_warnings() {
+  static std::once_flag flag;
+  std::call_once(flag, [] {
+    const Result<S3Settings> settings = read_s3_settings(std::getenv);
+    if (!settings.ok()) return;
+    for (const std::string& warning : settings->warnings) log_warning("{}", warning);
+  });
 }
 
 }  // namespace rangesort::storage

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "net/address.h"
@@ -29,10 +30,14 @@ struct S3Settings {
   bool has_bucket_in_host = false;  // If its name is a DNS label.
   // For each request that creates an object. Empty: the bucket's default.
   std::map<std::string, std::string> encryption_headers;
+  std::vector<std::string> warnings;  // One for each setting that is not applied.
 };
 
 // Reads the AWS_* variables through `get_variable`, which behaves like getenv and is kept. Errors
 // are kInvalidArgument and never quote a credential.
 Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)>& get_variable);
+
+// Logs S3Settings::warnings of this process's environment, at the first call only.
+void log_setting_warnings();
 
 }  // namespace rangesort::storage

@@ -180,6 +180,86 @@ TEST(S3SettingsTest, RefusesSettingsThatItCannotHonour) {
   }
 }
 
+TEST(S3SettingsTest, WarnsOfSettingsThatCannotChangeAResult) {
+  const std::string path = testing::TempDir() + generate_random_id();
+  std::ofstream(path) << "[default]\nmax_attempts = 3\nretry_mode = adaptive\n"
+                         "request_checksum_calculation = WHEN_SUPPORTED\n";
+  EXPECT_EQ(read_settings({{"AWS_CONFIG_FILE", path}, {"AWS_MAX_ATTEMPTS", "1"}}).value().warnings,
+            (std::vector<std::string>{
+                "AWS_MAX_ATTEMPTS=1 is not applied: requests are retried for "
+                "RANGESORT_STORAGE_RETRY_PERIOD",
+                "retry_mode=adaptive of profile=default is not applied: requests are retried for "
+                "RANGESORT_STORAGE_RETRY_PERIOD"}));
+  EXPECT_TRUE(read_settings({}).value().warnings.empty());
+  std::filesystem::remove(path);
+}
+
+TEST(S3SettingsTest, RefusesProxyOnlyIfItAppliesToTheEndpoint) {
+  const struct {
+    std::string url, no_proxy;
+    bool is_accepted;
+  } test_cases[] = {
+      {"", "", false},
+      {"", "localhost, .AmazonAWS.com", true},
+      {"", "*.amazonaws.com", true},
+      {"", "aws.com,.", false},
+      {"https://store:9000", "*", true},
+      {"https://store:9000", "store:9000", true},
+      {"https://store:9000", "store:9001", false},
+      {"https://192.0.2.130", "192.0.2.128/25", true},
+      {"https://192.0.2.127", "192.0.2.128/25,192.0.2.127/33,::/0", false},
+      {"https://[2001:db8::1]", "2001:db8::/32", true},
+      {"https://[2001:db8::1]", "2001:db8::1", true},
+      {"https://127.0.0.1:9000", "", true},
+      {"http://store", "", true},
+  };
+  for (const auto& [url, no_proxy, is_accepted] : test_cases) {
+    for (const char* name : {"no_proxy", "NO_PROXY"}) {
+      EXPECT_EQ(read_settings({{"AWS_ENDPOINT_URL", url},
+                               {"AWS_ALLOW_HTTP", "true"},
+                               {"https_proxy", "http://proxy"},
+                               {name, no_proxy}})
+                    .ok(),
+                is_accepted)
+          << url << " " << no_proxy;
+    }
+  }
+  EXPECT_EQ(
+      describe_endpoint({{"AWS_ENDPOINT_URL", "http://store"},
+                         {"AWS_ALLOW_HTTP", "true"},
+                         {"HTTP_PROXY", "http://user:password@proxy"}}),
+      "HTTP_PROXY is set, but rangesort uses no proxy: to connect directly, add store to NO_PROXY");
+}
+
+// Sends no request.
+TEST(S3SettingsTest, RefusesProxyForTheTokenService) {
+  const Result<S3Settings> settings = read_settings({{"AWS_ENDPOINT_URL_S3", "http://127.0.0.1"},
+                                                     {"AWS_ENDPOINT_URL_STS", "https://sts"},
+                                                     {"AWS_ROLE_ARN", "role"},
+                                                     {"AWS_WEB_IDENTITY_TOKEN_FILE", "/absent"},
+                                                     {"HTTPS_PROXY", "http://proxy"}});
+  EXPECT_TRUE(get_message(load_credentials(*settings).status()).ends_with("add sts to NO_PROXY"));
+}
+
+TEST(S3SettingsTest, UsesSecurityTokenUnlessThereIsASessionToken) {
+  const std::string path = testing::TempDir() + generate_random_id();
+  std::ofstream(path)
+      << "[default]\naws_access_key_id=id\naws_secret_access_key=secret\naws_security_token=file";
+  Environment environment = {{"AWS_SHARED_CREDENTIALS_FILE", path},
+                             {"AWS_EC2_METADATA_DISABLED", "true"}};
+  const auto load_token = [&] {
+    return load_credentials(*read_settings(environment)).value()->get_credentials().session_token;
+  };
+  EXPECT_EQ(load_token(), "file");
+  environment.insert({{"AWS_ACCESS_KEY_ID", "id"},
+                      {"AWS_SECRET_ACCESS_KEY", "secret"},
+                      {"AWS_SECURITY_TOKEN", "security"}});
+  EXPECT_EQ(load_token(), "security");
+  environment["AWS_SESSION_TOKEN"] = "session";
+  EXPECT_EQ(load_token(), "session");
+  std::filesystem::remove(path);
+}
+
 TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {
   const std::string path = testing::TempDir() + generate_random_id();
   std::ofstream(path) << "\xEF\xBB\xBF[ batch ]\r\nAWS_ACCESS_KEY_ID = id # comment\r\n"

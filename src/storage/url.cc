@@ -42,7 +42,9 @@ Result<std::string> normalize_s3_url(std::string_view text, std::string location
   }
   for (const std::string& component : components) {
     if (component.empty() || component == "." || component == "..") {
-      return make_url_error(text, "an S3 key must not have an empty, '.' or '..' component");
+      return make_url_error(text,
+                            "an S3 key must not have an empty, '.' or '..' component; to sort such "
+                            "objects, name a prefix above that component");
     }
   }
   return std::string(kS3Scheme) + location;

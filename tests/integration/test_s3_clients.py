@@ -337,6 +337,13 @@ def test_profile_sets_the_ca_bundle(cluster, storage, minio_server):
     check_output(job)
 
 
+def test_retry_setting_is_reported_and_does_not_stop_the_job(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    result = run_sort(cluster, job, environment={"AWS_RETRY_MODE": "adaptive"})
+    assert result.stderr.count("AWS_RETRY_MODE=adaptive is not applied") == 1
+    check_output(job)
+
+
 def test_bucket_that_requires_encryption_headers_holds_state_and_output(cluster, tmp_path):
     (tmp_path / "kms-store").mkdir()
     key = base64.b64encode(secrets.token_bytes(32)).decode()

@@ -86,7 +86,8 @@ class Cluster(contextlib.ExitStack):
         self.secret_path.write_text(secrets.token_hex(16))
         self.environment = {
             **{name: value for name, value in os.environ.items()
-               if not name.startswith(("AWS_", "RANGESORT_", "XDG_"))},
+               if not name.upper().startswith(("AWS_", "RANGESORT_", "XDG_", "HTTP_PROXY",
+                                               "HTTPS_PROXY"))},
             **NO_METADATA_ENVIRONMENT, **storage.environment,
             "HOME": str(directory), "TMPDIR": str(directory), "RANGESORT_BINARY": str(BINARY),
             "RANGESORT_SECRET_FILE": str(self.secret_path)}
