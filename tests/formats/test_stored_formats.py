@@ -21,7 +21,7 @@ def copy_sample(name, tmp_path):
     return shutil.copytree(Path(__file__).parent / name, tmp_path / "sample")
 
 
-@pytest.fixture(params=["version-1", "version-2", "version-3", "version-4"])
+@pytest.fixture(params=[f"version-{version}" for version in range(1, 6)])
 def sample_directory(request, tmp_path):
     return copy_sample(request.param, tmp_path)
 
@@ -39,7 +39,8 @@ def test_output_and_manifest_are_readable(cluster, sample_directory):
 
 
 @pytest.mark.parametrize("name, keeps_plan", [
-    ("version-1", False), ("version-2", False), ("version-3", True), ("version-4", True)])
+    ("version-1", False), ("version-2", False), ("version-3", True), ("version-4", True),
+    ("version-5", True)])
 def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, name, keeps_plan):
     sample_directory = copy_sample(name, tmp_path)
     mount_sample(cluster, sample_directory)
@@ -68,7 +69,7 @@ def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, na
     wait_until(lambda: not worker.list_run_files(), "the runs of every plan are deleted")
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 @pytest.mark.parametrize("loses_range", [False, True])
 def test_decided_commit_is_finished(cluster, tmp_path, version, loses_range):
     sample_directory = copy_sample(f"version-{version}-decided", tmp_path)
@@ -84,7 +85,7 @@ def test_decided_commit_is_finished(cluster, tmp_path, version, loses_range):
     assert bool(cluster.list_events(job_id, "range_revoked")) == needs_worker
 
 
-@pytest.mark.parametrize("version", [2, 3, 4])
+@pytest.mark.parametrize("version", [2, 3, 4, 5])
 def test_failed_job_keeps_its_error_and_continues(cluster, tmp_path, version):
     sample_directory = copy_sample(f"version-{version}-failed", tmp_path)
     mount_sample(cluster, sample_directory)

@@ -7,6 +7,7 @@ To add the samples of a new format version, run this in tests/:
 
 A sample whose name ends in -decided has one job, whose commit is decided but not published.
 One whose name ends in -failed has one job, which failed to write its second range.
+The state records the host's name and mounts, so run these commands in a container.
 """
 
 import os
