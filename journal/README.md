@@ -118,6 +118,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 ## Testing and measurement
 
 - [time-profile](time-profile.md): where the time of the main job goes, beside its limit.
+- [release-2.0](release-2.0.md): the testers' scripts, upgrades from each release, and the packages.
 - [tests-of-release-2.0](tests-of-release-2.0.md): what independent testers ran and found.
 - [simulator](simulator.md): the real coordinator under modelled load.
 - [seeded-months](seeded-months.md): the oracle of the seeded months.

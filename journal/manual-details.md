@@ -176,3 +176,28 @@ Their formats differ as follows:
 - Releases 1.2 and 1.3 wrote `head_hashes` and `body_hashes` for every file. Only 1.3 set `late_file_details[].is_copy`.
 - Adoption reads the input list's `exclude_sorted`, `transient_exclude`, `skipped_copies` and the reason `sorted`. It ignores `origins`, `exclusions` and `earlier_job_ids`.
 - State files have versions 1 to 4. Versions 1 and 2 are hashed with seed 0.
+
+## JSON results
+
+The status of a job:
+
+| Field | Value |
+|---|---|
+| `job_id`, `output`, `state` | `state` is `queued`, `running`, `prepared`, `succeeded`, `failed` or `cancelled`. |
+| `phase`, `progress` | `plan`, `sample`, `map`, `rebalance`, `reduce`, `commit` or `done`; 0 to 1 |
+| `error` | `null`, or the error. A job whose dataset has all its records is `cancelled`, with the `reason` `all_sorted`. |
+| `blocked_reason`, `next_steps` | `null`, or why nothing progresses; advice for each problem |
+| `input_bytes`, `is_size_estimated`, `stored_input_bytes`, `stored_output_bytes` | The uncompressed size is estimated until every compressed file is read. |
+| `record_count`, `rejected_record_count` | Only for text, once all input is read |
+| `maps`, `reduces` | `total`, `completed`, `attempts` (every start) and `reruns` (starts of completed work). A coordinator crash can lose recent counts. |
+| `workers` | `alive` and `lost` |
+| `bytes_per_second` | During the last 5 s, or `null` |
+| `elapsed_seconds`, `stopped_seconds` | Time queued or running; time waiting to be resumed |
+| `submit_time`, `estimated_finish_time`, `deadline`, `deadline_at_risk` | Times are RFC 3339 in UTC, or `null`. |
+| `bad_files` | `url`, `code` and `message` of each |
+| `late_files`, `omitted_files`, `changed_files`, `removed_sources`, `input_warning` | As in the manifest |
+| `phase_seconds`, `activity_seconds`, `bottleneck` | Wall time by phase, task time by activity, and the largest activity |
+| `shuffle_bytes`, `reexecuted_bytes`, `rejected_stale_commits`, `coordinator_restarts` | Size of the runs, and the cost of failures |
+| `cleaned_up` | Whether the temporary files are deleted |
+
+The result of `dataset sync`: it has `version`, `error` and `partitions`. Each has `name`, `action` (`none`, `record`, `prepare`, `sort`, `retract` or `rebuild`), `file_count`, `record_count`, `pending_file_count`, `withdrawn_files`, `jobs` and `error`.
