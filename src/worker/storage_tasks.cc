@@ -61,7 +61,8 @@ Status read_sample(const proto::SampleTask& task, const sort::RecordFormat& form
   // replaces the pages that are discarded here.
   std::span<std::byte> records = memory.records;
   if (!memory.decompression.decoder_workspace.empty()) {
-    records = records.first(std::max(2 * kMiB, round_up(records.size() / 4, kPageBytes)));
+    records = records.first(
+        std::min(records.size(), std::max(2 * kMiB, round_up(records.size() / 4, kPageBytes))));
     discard_pages(memory.records.subspan(records.size()));
     discard_pages(memory.decompression.decoder_workspace);
   }

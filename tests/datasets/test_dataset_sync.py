@@ -399,3 +399,12 @@ def test_two_series_in_one_directory_each_get_all_records(dataset):
     for prefix in ("billing", "audit"):
         run_templates(dataset, ["scans/{partition}"], f"sorted/{prefix}-{{partition}}")
         dataset.check_records([records], "--partition", f"{prefix}-*")
+
+
+def test_zstd_input_and_output_with_the_least_memory(cluster):
+    """The source column and the encoder leave a task less memory than in any other job."""
+    cluster.start(2, memory="16MiB")
+    dataset = Dataset(cluster, "--compression", "zstd", "--ranges", 4)
+    parts = [dataset.deliver_file(f"day/{name}.dat.zst", make_scans(30_000)) for name in "ab"]
+    dataset.run_sync()
+    dataset.check_records(parts)
