@@ -22,7 +22,26 @@ Result<proto::DatasetSnapshot> read_selected_version(const DatasetOptions& optio
   return log.read_snapshot(version);
 }
 
-Json convert_partition(const proto::Partition& partition, const dataset::PartitionStatus& status) {
+// It is no problem of its partition, whose records it does not change.
+Json convert_compaction(const proto::Transaction* compaction) {
+  if (compaction == nullptr) return nullptr;
+  Json inputs = Json::array();
+  for (const std::string& path : compaction->superseded_paths()) inputs.push_back(path);
+  return {{"output", compaction->output_path()},
+          {"inputs", inputs},
+          {"since_version", compaction->begin_version()}};
+}
+
+std::string format_compaction(const proto::Transaction& compaction) {
+  return fmt::format(
+      "open compaction of {}: output_count={} into output={} since version={}; if its job has "
+      "stopped, run `dataset compact` or `dataset abort`",
+      compaction.partition(), compaction.superseded_paths_size(), compaction.output_path(),
+      compaction.begin_version());
+}
+
+Json convert_partition(const proto::Partition& partition, const dataset::PartitionStatus& status,
+                       const proto::Transaction* compaction) {
   const proto::RecordTotals totals = dataset::sum_live_totals(partition);
   Json outputs = Json::array();
   for (const proto::DatasetOutput& output : partition.outputs()) outputs.push_back(output.path());
@@ -40,6 +59,7 @@ Json convert_partition(const proto::Partition& partition, const dataset::Partiti
           {"checksum", output::format_checksum(totals.checksum())},
           {"output_count", partition.outputs_size()},
           {"outputs", outputs},
+          {"open_compaction", convert_compaction(compaction)},
           {"pending_files", pending_files},
           {"problems", status.problems}};
 }
@@ -107,9 +127,13 @@ Result<console::ExitStatus> run_dataset_status(const CommandOptions& options) {
                                                   /*checks_outputs=*/!options.dataset.version));
   Json elements = Json::array();
   Rows rows = {{"PARTITION", "STATE", "RECORDS", "OUTPUTS", "PENDING", "PROBLEMS"}};
+  std::vector<std::string> compaction_lines;
   for (size_t index = 0; index < partitions.size(); ++index) {
     const proto::Partition& partition = *partitions[index];
-    elements.push_back(convert_partition(partition, statuses[index]));
+    const proto::Transaction* const compaction =
+        dataset::find_open_compaction(snapshot, partition.name());
+    if (compaction != nullptr) compaction_lines.push_back(format_compaction(*compaction));
+    elements.push_back(convert_partition(partition, statuses[index], compaction));
     rows.push_back({partition.name(), statuses[index].state,
                     std::to_string(dataset::sum_live_totals(partition).record_count()),
                     std::to_string(partition.outputs_size()),
@@ -125,6 +149,7 @@ Result<console::ExitStatus> run_dataset_status(const CommandOptions& options) {
   } else {
     console::print_output_line(fmt::format("version {} of {}", snapshot.version(), time));
     console::print_table(rows);
+    for (const std::string& line : compaction_lines) console::print_output_line(line);
   }
   return console::ExitStatus::kSuccess;
 }

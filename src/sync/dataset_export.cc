@@ -4,10 +4,16 @@
 
 #include <algorithm>
 
+#include "console/console.h"
+#include "dataset/name_patterns.h"
 #include "dataset/record_totals.h"
+#include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
+#include "output/output_files.h"
 #include "output/pinned_url.h"
+#include "output/publication.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/status_builder.h"
 #include "storage/url.h"
 #include "sync/transaction_runner.h"
 
@@ -33,21 +39,44 @@ Status check_no_warnings(const OutputSelection& selection) {
   return make_error(StatusCode::kFailedPrecondition, "--strict: {}", absl::StrJoin(warnings, "; "));
 }
 
-// Returns the version that an existing export has, if the selected outputs have the same totals.
+// Returns the version that an existing export has, if the selected partitions have the same totals.
 // Entries for other partitions, tags and compactions then do not make its command fail.
 std::optional<uint64_t> find_equal_version(const ExportOptions& options,
-                                           const SelectedOutputs& outputs) {
+                                           const proto::DatasetSnapshot& snapshot) {
   const Result<output::Manifest> manifest = output::read_manifest(options.output_url);
   if (!manifest.ok() || manifest->input_urls.empty()) return std::nullopt;
   proto::RecordTotals totals;
-  for (const dataset::SelectedOutput& output : outputs) {
-    dataset::add_totals(totals, dataset::get_live_totals(*output.entry));
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    if (dataset::matches_partition(options.partition_glob, partition.name())) {
+      dataset::add_totals(totals, dataset::sum_live_totals(partition));
+    }
   }
   const output::PinnedUrl url = output::split_pinned_url(manifest->input_urls.front());
   const bool is_equal = storage::is_below_url(url.text, options.root_url) &&
+                        (!options.version || url.version == snapshot.version()) &&
                         totals.record_count() == manifest->record_count &&
                         totals.checksum() == manifest->checksum;
   return is_equal ? url.version : std::nullopt;
+}
+
+// For an export whose input has been vacuumed, so that no coordinator accepts its job again.
+Result<proto::JobStatus> read_finished_job(const ExportOptions& options) {
+  const std::string& url = options.output_url;
+  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url));
+  if (options.merge.compression.value_or(manifest.compression) != manifest.compression) {
+    return make_path_error(StatusCode::kInvalidArgument, url,
+                           "output={} already exists with another --compression", url);
+  }
+  RS_RETURN_IF_ERROR(output::OutputFiles(url, manifest).open_ranges({0, manifest.record_count}));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+  RS_ASSIGN_OR_RETURN(std::optional<proto::JobRecord> job,
+                      output::read_published_job(*storage, url));
+  if (!job) return make_path_error(StatusCode::kDataLoss, url, "output={} was deleted", url);
+  job->set_state(proto::SUCCEEDED);
+  job->set_phase(proto::DONE);
+  job->mutable_reduces()->set_total(job->accepted_files_size());
+  console::print_notice(fmt::format("output={} is exported already", url));
+  return scheduler::build_job_status(*job, proto::SUCCEEDED, job->end_unix_ms());
 }
 
 }  // namespace
@@ -61,7 +90,10 @@ Result<ExportResult> export_partitions(const ExportOptions& options,
                       options.output_url, options.root_url);
   }
   RS_ASSIGN_OR_RETURN(auto selection, OutputSelection::open(options.root_url, options.version));
-  RS_ASSIGN_OR_RETURN(SelectedOutputs outputs, select_outputs(selection, options));
+  Result<SelectedOutputs> outputs = select_outputs(selection, options);
+  // An earlier version may have been exported before its vacuum.
+  if (!options.version || !absl::IsFailedPrecondition(outputs.status()))
+    RS_RETURN_IF_ERROR(outputs.status());
   if (options.is_strict) RS_RETURN_IF_ERROR(check_no_warnings(selection));
   JobCluster cluster(cluster_options, options.root_url, stop, options.output_url);
   if (!options.version && !cluster.is_local()) {
@@ -71,12 +103,17 @@ Result<ExportResult> export_partitions(const ExportOptions& options,
       RS_RETURN_IF_ERROR(follow_job(cluster, {}, job->job_id()).status);
     }
   }
-  if (const auto version = options.version ? std::nullopt : find_equal_version(options, outputs)) {
+  if (const auto version = find_equal_version(options, selection.get_snapshot())) {
     RS_ASSIGN_OR_RETURN(selection, OutputSelection::open(options.root_url, *version));
-    RS_ASSIGN_OR_RETURN(outputs, select_outputs(selection, options));
+    outputs = select_outputs(selection, options);
+    if (absl::IsFailedPrecondition(outputs.status())) {
+      RS_ASSIGN_OR_RETURN(proto::JobStatus job, read_finished_job(options));
+      return ExportResult{*version, std::move(job)};
+    }
   }
+  RS_RETURN_IF_ERROR(outputs.status());
   RS_ASSIGN_OR_RETURN(proto::JobRequest request,
-                      make_merge_request(selection, outputs, options.merge));
+                      make_merge_request(selection, *outputs, options.merge));
   request.set_output_url(options.output_url);
   cluster.complete_request(request);
   JobOutcome outcome = run_job(cluster, request);

@@ -81,14 +81,24 @@ def test_export_has_the_live_records_of_its_version(cluster, compression):
     assert export_month(dataset, expected_status=2)["error"]["code"] == "invalid_argument"
 
 
-def test_repeated_export_keeps_its_version_while_the_records_are_equal(cluster):
+def test_repeated_export_keeps_its_version_while_the_records_are_equal(cluster, storage):
     dataset, parts = create_nights(cluster)
     first = export_month(dataset)
+    version_options = ("--as-of", first["version"])
     run_merge(dataset, "compact")
-    repeated = export_month(dataset)
-    assert (repeated["job_id"], repeated["version"]) == (first["job_id"], first["version"])
-    dataset.run_command("vacuum", "--retention", "0s")
-    check_month(dataset, parts.values())
+    for is_vacuumed in (False, True):
+        if is_vacuumed:
+            dataset.run_command("vacuum", "--retention", "0s")
+            assert "day-1" not in dataset.list_outputs()
+        for options in ((), version_options):
+            repeated = export_month(dataset, *options)
+            assert all(repeated[name] == first[name] for name in ("job_id", "version", "state"))
+        export_month(dataset, "--compression", "zstd", expected_status=2)
+    manifest = check_month(dataset, parts.values())
+    error = export_month(dataset, *version_options, name="other", expected_status=1)["error"]
+    assert "vacuumed" in error["message"]
+    storage.delete_file(f"month/{manifest['ranges'][0]['path']}")
+    export_month(dataset, expected_status=1)
 
 
 @pytest.mark.all_storages
@@ -270,6 +280,12 @@ def test_interrupted_export_keeps_its_version_during_a_correction(cluster, stora
 @pytest.mark.parametrize("action", ["repeat", "abort", "expire"])
 def test_interrupted_compaction(cluster, action):
     dataset, parts, process, gate = start_blocked_merge(cluster, "compact")
+    compacted, other = dataset.get_status()["partitions"]
+    assert compacted["open_compaction"]["inputs"] == compacted["outputs"]
+    assert (compacted["state"], other["open_compaction"]) == ("complete", None)
+    output_path = compacted["open_compaction"]["output"]
+    assert (f"open compaction of day-1: output_count=4 into output={output_path}"
+            in dataset.run_command("status").stdout.decode())
     if action == "repeat":
         process.restart()
     else:
@@ -281,6 +297,7 @@ def test_interrupted_compaction(cluster, action):
         run_merge(dataset, "compact")
     dataset.check_records([parts["day-2/a.dat"]] if action == "expire" else parts.values())
     assert count_outputs(dataset)[0] == (0 if action == "expire" else 1)
+    assert dataset.get_status()["partitions"][0]["open_compaction"] is None
     assert all(job["state"] in ("succeeded", "cancelled")
                for job in cluster.run_client("status")["jobs"])
 
