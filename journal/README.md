@@ -377,8 +377,8 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [353](bug-353-unadopted-output-called-deleted.md) | Adoption calls an output in the root deleted | fixed |
 | [354](bug-354-inventory-exceeds-worker-memory.md) | A worker that reconnects after mapping many files exceeds its memory | fixed |
 | [355](bug-355-churn-has-no-blocked-reason.md) | A job that keeps losing workers has no `blocked_reason` | fixed |
-| [405](bug-405-long-record-prevents-export.md) | A long text record prevents an export | open |
-| [406](bug-406-repeated-export-after-vacuum.md) | A repeated export fails after a vacuum | open |
+| [405](bug-405-long-record-prevents-export.md) | A long text record prevents an export | fixed |
+| [406](bug-406-repeated-export-after-vacuum.md) | A repeated export fails after a vacuum | fixed |
 | [407](bug-407-export-read-with-its-night.md) | An export was read together with its own night | fixed |
 | [408](bug-408-export-of-a-moved-dataset.md) | An export is not compared with its dataset after a move | fixed |
 | [435](bug-435-concurrent-commands-abort-each-other.md) | Two nightly commands abort each other's transactions | fixed |

@@ -111,7 +111,7 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
     job_.set_output(previous.output());  // Where the submission found it, even if it was moved.
     // A preparation is meant to be continued by another command.
     const proto::JobRequest& submitted = submission_.submit();
-    const uint64_t record_count = submitted.has_text_format()
+    const uint64_t record_count = job_.has_record_count()
                                       ? job_.record_count() + job_.rejected_record_count()
                                       : job_.input_bytes() / submitted.record_size();
     const bool has_other_count = job_.state() == proto::SUCCEEDED &&

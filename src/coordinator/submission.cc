@@ -23,6 +23,7 @@
 #include "output/columns.h"
 #include "output/output_files.h"
 #include "output/publication.h"
+#include "partition/mapped_input.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 #include "proto/record_sizes.h"
@@ -336,16 +337,18 @@ Result<proto::DryRunReply> sample_dry_run_input(scheduler::Submission& submissio
                       sort::RecordLayout::parse(request.key(), record_size));
   uint64_t record_count = 0;
   for (const proto::InputFile& file : files) record_count += file.size_bytes() / record_size;
+  const uint64_t live_count =
+      record_count - partition::count_retracted_records(proto::PinnedInputs(files));
   if (std::ranges::any_of(files, &proto::InputFile::is_size_estimated)) {
     submission.notices.emplace_back(
         "the sizes of compressed files are estimated; only the job counts their records");
   } else if (request.input_options().duplicate_files() == proto::DUPLICATES_SKIP &&
              files.size() > 1 && request.has_expected_record_count() &&
-             record_count > request.expected_record_count()) {
+             live_count > request.expected_record_count()) {
     submission.notices.push_back(fmt::format(
         "record_count={} exceeds --expect-records={}; only the job finds the copies that it skips",
-        record_count, request.expected_record_count()));
-  } else if (const auto message = proto::check_measured_count(request, record_count)) {
+        live_count, request.expected_record_count()));
+  } else if (const auto message = proto::check_measured_count(request, live_count)) {
     return absl::InvalidArgumentError(*message);
   }
   const uint64_t key_count = std::min(kSampleKeyCount, record_count);

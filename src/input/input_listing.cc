@@ -152,7 +152,7 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
           : fmt::format("{} and {} more", request.input_urls(0), request.input_urls_size() - 1);
   uint64_t record_count = listing.total_bytes / request.record_size();
   for (const proto::InputFile& file : listing.files) {
-    record_count -= file.sorted_range().retractions().record_count();
+    record_count -= file.sources().retracted_count();
   }
   // Only the maps find the copies, whose records do not count.
   const bool may_skip_excess =
@@ -227,8 +227,8 @@ void add_corrected_files(const proto::JobRecord& job, const InputSelection& sele
   const proto::PinnedInputs inputs(job);
   std::map<std::string, size_t> omitted_counts;
   for (const proto::InputFile& file : inputs.get_files()) {
-    omitted_counts[file.sorted_output_url()] +=
-        file.sorted_range().retractions().source_indexes_size();
+    size_t& count = omitted_counts[file.sorted_output_url()];
+    count = std::max<size_t>(count, file.sources().retracted_indexes_size());
   }
   for (const ListedOutput& output : selection.outputs) {
     if (output.manifest.retracted_sources.size() > omitted_counts[output.url]) {

@@ -51,6 +51,12 @@ void RecordScanner::end_extent(int extent_index, const proto::InputFile& file) {
   checker_.reset();
 }
 
+void RecordScanner::omit_records(uint64_t record_count, uint64_t checksum) {
+  run_.set_record_count(run_.record_count() - record_count);
+  run_.set_size_bytes(run_.size_bytes() - record_count * format_.record_size);
+  run_.set_checksum(run_.checksum() - checksum);
+}
+
 proto::RunSummary& RecordScanner::finish_run() {
   const std::array<uint64_t, 5> identity = {
       split_.split_id(), first_run_index_ + split_.runs_size(), run_.record_count(),

@@ -23,6 +23,10 @@ class RecordScanner {
   Status add_records(const RecordBlock& block);
   void end_extent(int extent_index, const proto::InputFile& file);
 
+  // Removes added records from the current run, but not from the digests.
+  void omit_records(uint64_t record_count, uint64_t checksum);
+  bool has_run_records() const { return run_.record_count() > 0; }
+
   // Makes the records since the previous call the next run of the split.
   proto::RunSummary& finish_run();
 

@@ -55,43 +55,58 @@ void add_samples(const std::string& bytes, size_t key_size, bool is_text, int st
   }
 }
 
-void add_retractions(const output::Manifest& manifest, proto::Retractions& retractions) {
-  for (const output::RetractedSource& source : manifest.retracted_sources) {
-    retractions.add_source_indexes(source.index);
-    retractions.set_record_count(retractions.record_count() + source.record_count);
-    retractions.set_checksum(retractions.checksum() + source.checksum);
+// The job's file for each range of an output, or null if it reads none.
+using RangeFiles = std::vector<proto::InputFile*>;
+
+RangeFiles find_range_files(const ListedOutput& output,
+                            const absl::flat_hash_map<std::string_view, proto::InputFile*>& files) {
+  RangeFiles range_files;
+  for (const output::ManifestRange& range : output.manifest.ranges) {
+    const auto file = files.find(storage::join_url(output.url, range.path));
+    range_files.push_back(file == files.end() ? nullptr : file->second);
+  }
+  return range_files;
+}
+
+// Requires: no element of `files` is null.
+void describe_sources(const ListedOutput& output, uint32_t first_index, const RangeFiles& files) {
+  const output::Manifest& manifest = output.manifest;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const output::ManifestRange& range = manifest.ranges[index];
+    proto::RangeSources& sources = *files[index]->mutable_sources();
+    sources.set_first_index(first_index);
+    proto::SourceColumnFile& column = *sources.mutable_column();
+    column.set_record_count(range.record_count);
+    column.set_source_count(std::max(manifest.source_count, 1U));
+    if (column.source_count() > 1) {
+      // The seed ties the file to its range, so any version will do.
+      column.set_url(storage::join_url(output.url, range.sources.path));
+      column.set_seed(range.sources.seed);
+    }
+    if (index > 0 && files[index]->has_sorted_range()) continue;
+    for (const output::RetractedSource& source : manifest.retracted_sources) {
+      sources.add_retracted_indexes(source.index);
+      if (index > 0) continue;
+      sources.set_retracted_count(sources.retracted_count() + source.record_count);
+      sources.set_retracted_checksum(sources.retracted_checksum() + source.checksum);
+    }
   }
 }
 
-// The seed ties the file to its range, so any version will do.
-void add_source_column(const ListedOutput& output, const output::ManifestRange& range,
-                       proto::SourceColumnFile& column) {
-  column.set_record_count(range.record_count);
-  column.set_source_count(std::max(output.manifest.source_count, 1U));
-  if (column.source_count() == 1) return;
-  column.set_url(storage::join_url(output.url, range.sources.path));
-  column.set_seed(range.sources.seed);
-}
-
-using FilesByUrl = absl::flat_hash_map<std::string_view, proto::InputFile*>;
-
-// Returns the number of files that it has described.
-size_t describe_output(const ListedOutput& output, size_t key_size, int sample_stride,
-                       bool needs_sources, const FilesByUrl& files) {
+void describe_order(const ListedOutput& output, size_t key_size, int sample_stride,
+                    const RangeFiles& files) {
   const output::Manifest& manifest = output.manifest;
   const std::vector<output::ChecksumLocation> locations = output::locate_block_checksums(manifest);
   uint64_t end_ordinal = 0;
-  size_t file_count = 0;
   for (size_t index = 0; index < manifest.ranges.size(); ++index) {
     const output::ManifestRange& listed = manifest.ranges[index];
     const uint64_t unit_count =
         manifest.count_units(listed) - (manifest.text ? manifest.text->header.size() : 0);
     end_ordinal += unit_count;
-    const auto file = files.find(storage::join_url(output.url, listed.path));
-    if (file == files.end()) continue;
-    output::describe_range_content(manifest, listed, *file->second);
-    file->second->set_is_size_estimated(false);
-    proto::SortedRange& range = *file->second->mutable_sorted_range();
+    if (files[index] == nullptr) continue;
+    output::describe_range_content(manifest, listed, *files[index]);
+    files[index]->set_is_size_estimated(false);
+    proto::SortedRange& range = *files[index]->mutable_sorted_range();
     range.set_first_ordinal(end_ordinal - unit_count);
     range.set_unit_count(unit_count);
     range.set_record_count(listed.record_count);
@@ -104,11 +119,12 @@ size_t describe_output(const ListedOutput& output, size_t key_size, int sample_s
     range.set_checksum_url(storage::join_url(output.url, checksums.path));
     range.set_checksum_file_bytes(checksums.size_bytes);
     range.set_checksum_offset_bytes(locations[index].offset_bytes);
-    if (needs_sources) add_source_column(output, listed, *range.mutable_sources());
-    if (needs_sources && index == 0) add_retractions(manifest, *range.mutable_retractions());
-    ++file_count;
   }
-  return file_count;
+}
+
+// Only a map confirms the hash from a checksum file.
+bool needs_map(const proto::InputFile* file) {
+  return file != nullptr && !file->expected_hashes().empty();
 }
 
 }  // namespace
@@ -118,12 +134,9 @@ void describe_sorted_ranges(const proto::JobRequest& request, InputSelection& se
   const Result<output::OutputFormat> job_format =
       output::OutputFormat::parse(proto::make_record_format(request));
   if (!job_format.ok()) return;
-  FilesByUrl files;
+  absl::flat_hash_map<std::string_view, proto::InputFile*> files_by_url;
   for (proto::InputFile& file : selection.files) {
-    // Only a map confirms the hash from a checksum file.
-    if (!file.sorted_output_url().empty() && file.expected_hashes().empty()) {
-      files[file.url()] = &file;
-    }
+    if (!file.sorted_output_url().empty()) files_by_url[file.url()] = &file;
   }
   uint64_t sample_bytes = 0;
   for (const ListedOutput& output : selection.outputs) {
@@ -131,23 +144,36 @@ void describe_sorted_ranges(const proto::JobRequest& request, InputSelection& se
       sample_bytes += range.key_samples.size();
   }
   const auto sample_stride = static_cast<int>(sample_bytes / kMaxSampleBytes + 1);
+  uint32_t source_count = 0;
   for (const ListedOutput& output : selection.outputs) {
+    const bool has_retractions = !output.manifest.retracted_sources.empty();
     // Except in a compaction, a dataset takes each range file as a source, whose digest it needs.
-    if (request.has_dataset() && !output.is_version_pinned) continue;
-    const bool needs_sources =
-        request.stores_sources() || !output.manifest.retracted_sources.empty();
+    if (request.has_dataset() && !output.is_version_pinned) {
+      if (has_retractions) {
+        selection.refusals.add_refusal(output.url,
+                                       "its range files hold retracted records, so they cannot be "
+                                       "sources of a dataset; use `dataset export` first");
+      }
+      continue;
+    }
+    const RangeFiles files = find_range_files(output, files_by_url);
     const std::optional<size_t> key_size = match_key(*job_format, output.manifest);
-    const size_t file_count =
-        key_size ? describe_output(output, *key_size, sample_stride, needs_sources, files) : 0;
-    if (needs_sources && file_count < output.manifest.ranges.size()) {
+    const bool is_mapped = !key_size || std::ranges::any_of(files, needs_map);
+    if (!is_mapped) describe_order(output, *key_size, sample_stride, files);
+    if (files.empty() || (!request.stores_sources() && !has_retractions)) continue;
+    if (std::ranges::count(files, nullptr) > 0) {
       selection.refusals.add_refusal(
-          output.url,
-          "{}, which needs its own key={}, block checksums, which release 1.0 did not write, and "
-          "records of at most {} bytes with their keys; for another key, run `dataset compact` "
-          "first, and otherwise use `read | sort --input -`",
-          request.stores_sources() ? "a compaction keeps its source column"
-                                   : "the job must omit its retracted records",
-          output.manifest.key, text::kMaxSmallRecordBytes);
+          output.url, "the job needs its source column, and so all of range_count={}",
+          files.size());
+    } else if (is_mapped && request.stores_sources() && !job_format->is_text()) {
+      // Unlike a row, a record of a run has no room for an index.
+      selection.refusals.add_refusal(output.url,
+                                     "a compaction keeps its source column, which needs key={} and "
+                                     "block checksums, which release 1.0 did not write",
+                                     request.key());
+    } else {
+      describe_sources(output, source_count, files);
+      if (request.stores_sources()) source_count += files[0]->sources().column().source_count();
     }
   }
 }

@@ -52,13 +52,13 @@ Status check_input_totals(const proto::JobRecord& job, Manifest& manifest) {
   proto::ContentDigest total;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& file : inputs.get_files()) {
-    const proto::Retractions& retracted = file.sorted_range().retractions();
-    manifest.retracted_input.record_count += retracted.record_count();
-    manifest.retracted_input.checksum += retracted.checksum();
-    input_bytes += file.size_bytes() - retracted.record_count() * manifest.record_size;
+    const proto::RangeSources& sources = file.sources();
+    manifest.retracted_input.record_count += sources.retracted_count();
+    manifest.retracted_input.checksum += sources.retracted_checksum();
+    input_bytes += file.size_bytes() - sources.retracted_count() * manifest.record_size;
     total.set_record_count(total.record_count() + file.digest().record_count() -
-                           retracted.record_count());
-    total.set_checksum(total.checksum() + file.digest().checksum() - retracted.checksum());
+                           sources.retracted_count());
+    total.set_checksum(total.checksum() + file.digest().checksum() - sources.retracted_checksum());
   }
   if (!manifest.text) {
     if (manifest.record_count * manifest.record_size == input_bytes) return {};
@@ -245,6 +245,8 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   request.set_record_size(manifest->record_size);
   if (manifest->text) {
     *request.mutable_text_format() = text::convert_to_message(*manifest->text);
+  }
+  if (manifest->text || manifest->retracted_input.record_count > 0) {
     job.mutable_record_counts()->set_record_count(manifest->record_count);
     job.mutable_record_counts()->set_rejected_count(manifest->rejected.record_count);
   }

@@ -25,8 +25,6 @@ namespace rangesort::output {
 namespace {
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
-// A cursor holds 512 KiB of indexes, and its requests have 256 KiB at 16 bits.
-constexpr uint64_t kCursorRecordCount = 32 * kSourceBlockRecordCount;
 
 size_t get_index_bit_count(uint32_t source_count) { return std::bit_width(source_count - 1); }
 
@@ -69,6 +67,13 @@ Status read_column_bytes(const proto::SourceColumnFile& column, uint64_t offset_
 }
 
 }  // namespace
+
+SourceFilter make_source_filter(uint32_t source_count,
+                                const google::protobuf::RepeatedField<uint32_t>& omitted_indexes) {
+  SourceFilter filter(omitted_indexes.empty() ? 0 : source_count);
+  for (const uint32_t index : omitted_indexes) filter.at(index) = true;
+  return filter;
+}
 
 uint64_t get_source_column_bytes(uint64_t record_count, uint32_t source_count) {
   if (source_count <= 1) return 0;
@@ -190,9 +195,9 @@ Status read_source_indexes(const proto::SourceColumnFile& column, uint64_t first
 
 Result<std::span<const uint32_t>> SourceColumnCursor::read_indexes(size_t max_count) {
   if (unread_indexes_.empty()) {
-    const uint64_t end_index =
-        std::min({end_index_, column_.record_count(),
-                  next_index_ - next_index_ % kSourceBlockRecordCount + kCursorRecordCount});
+    const uint64_t end_index = std::min({end_index_, column_.record_count(),
+                                         next_index_ - next_index_ % kSourceBlockRecordCount +
+                                             block_count_ * kSourceBlockRecordCount});
     buffer_.resize(std::max(end_index, next_index_ + 1) - next_index_);
     RS_RETURN_IF_ERROR(read_source_indexes(column_, next_index_, buffer_));
     next_index_ += buffer_.size();

@@ -21,6 +21,10 @@ inline constexpr uint64_t kSourceBlockRecordCount = 4096;
 // none, and does not read the column.
 using SourceFilter = std::vector<bool>;
 
+// Requires: each of `omitted_indexes` is below `source_count`.
+SourceFilter make_source_filter(uint32_t source_count,
+                                const google::protobuf::RepeatedField<uint32_t>& omitted_indexes);
+
 // Returns 0 for at most one source, whose ranges need no file.
 uint64_t get_source_column_bytes(uint64_t record_count, uint32_t source_count);
 
@@ -72,10 +76,14 @@ Status read_source_indexes(const proto::SourceColumnFile& column, uint64_t first
 // Returns the indexes of consecutive records, and reads ahead. Not thread-safe.
 class SourceColumnCursor {
  public:
-  // `column` must outlive the cursor. It reads ahead only up to `end_record_index`.
+  // `column` must outlive the cursor. It reads ahead only up to `end_record_index`, and at most
+  // `block_count` blocks. By default it holds 512 KiB, and requests 256 KiB at 16 bits.
   SourceColumnCursor(const proto::SourceColumnFile& column, uint64_t first_record_index,
-                     uint64_t end_record_index = UINT64_MAX)
-      : column_(column), next_index_(first_record_index), end_index_(end_record_index) {}
+                     uint64_t end_record_index = UINT64_MAX, uint64_t block_count = 32)
+      : column_(column),
+        next_index_(first_record_index),
+        end_index_(end_record_index),
+        block_count_(block_count) {}
 
   // Returns 1 to `max_count` indexes, which are valid until the next call. Fails as
   // read_source_indexes does, also at the end of the range.
@@ -85,6 +93,7 @@ class SourceColumnCursor {
   const proto::SourceColumnFile& column_;
   uint64_t next_index_;  // Of the record after those in buffer_.
   const uint64_t end_index_;
+  const uint64_t block_count_;
   std::vector<uint32_t> buffer_;
   std::span<const uint32_t> unread_indexes_;
 };

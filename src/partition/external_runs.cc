@@ -41,14 +41,12 @@ std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
     const proto::SortedRange& range = file.sorted_range();
     if (runs.empty() || runs.back().end_file_index != index ||
         file.sorted_output_url() != output_url || range.first_ordinal() != end_ordinal) {
-      const proto::Retractions& retractions = range.retractions();
       runs.push_back({.first_file_index = index,
-                      .name = IdentityHash().add_bytes(retractions.SerializeAsString()).get_hash(),
-                      .record_count = -retractions.record_count(),
-                      .checksum = -retractions.checksum(),
-                      .max_row_bytes = range.max_row_bytes(),
-                      .source_count = range.sources().source_count(),
-                      .retractions = retractions});
+                      .name = hash_sources(file),
+                      .record_count = -file.sources().retracted_count(),
+                      .checksum = -file.sources().retracted_checksum(),
+                      .max_row_bytes = range.max_row_bytes()});
+      if (file.has_sources()) runs.back().sources = file.sources();
       output_url = file.sorted_output_url();
     }
     end_ordinal = range.first_ordinal() + range.unit_count();
@@ -99,13 +97,13 @@ Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& jo
     return runs;
   }
   std::ranges::stable_sort(runs, std::greater(), [](const ExternalRun& run) {
-    return std::pair(run.source_count > 0, run.size_bytes);
+    return std::pair(run.sources.has_value(), run.size_bytes);
   });
   stream_bytes = file_count = 0;
   for (size_t index = 0; index < runs.size(); ++index) {
     add_run(runs[index]);
     if (fits_reducer(/*has_other_runs=*/true, index + 1)) continue;
-    if (runs[index].source_count > 0) {
+    if (runs[index].sources) {
       return make_error(
           StatusCode::kInvalidArgument,
           "output_count={} with source columns and file_count={} are more than a reduce "
@@ -131,7 +129,7 @@ ExternalFileIndex::ExternalFileIndex(const proto::JobRecord& job,
     runs_.push_back({run.run_id,
                      run.first_file_index,
                      {},
-                     run.retractions.source_indexes(),
+                     run.sources.value_or(proto::RangeSources()).retracted_indexes(),
                      run.end_file_index - run.first_file_index < kMinCachedFileCount
                          ? inputs
                          : std::make_shared<proto::PinnedInputs>(job)});
@@ -157,9 +155,9 @@ void ExternalFileIndex::add_files(const proto::Interval& interval,
       const proto::InputFile& file =
           run.inputs->get_file(run.first_file_index + (start - starts.begin()));
       if (file.sorted_range().last_key() < lower.key) continue;
-      proto::SortedRange& range = *(*files.add_files() = file).mutable_sorted_range();
-      trim_samples(interval, range);
-      range.clear_retractions();
+      proto::InputFile& added = *files.add_files() = file;
+      trim_samples(interval, *added.mutable_sorted_range());
+      if (added.has_sources()) added.mutable_sources()->clear_retracted_indexes();
     }
   }
 }

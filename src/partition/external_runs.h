@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -55,8 +56,8 @@ struct ExternalRun {
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   uint64_t max_row_bytes = 0;
-  uint32_t source_count = 0;  // 0 unless the job needs its sources, which no map can supply.
-  proto::Retractions retractions;
+  // Of its first file. Only that has the retracted indexes, so maps cannot replace such a run.
+  std::optional<proto::RangeSources> sources;
 };
 
 // Returns the runs in input order. Before the plan, these are the candidates.

@@ -154,9 +154,10 @@ Extents KeySample::get_task_extents(uint32_t task_index) const {
 // gets one extent, and that is at its start unless it is seekable.
 void KeySample::append_split_extents(uint32_t split_index, Extents& extents) const {
   const uint32_t record_size = layout_.get_record_size();
-  const Extents sources = get_split_extents(inputs_, job_.splits(static_cast<int>(split_index)));
+  Extents sources = get_split_extents(inputs_, job_.splits(static_cast<int>(split_index)));
   std::vector<uint64_t> source_starts = {0};
-  for (const proto::Extent& source : sources) {
+  for (proto::Extent& source : sources) {
+    source.mutable_file()->clear_sources();  // Each sampled extent has a copy of its file.
     source_starts.push_back(source_starts.back() + estimate_extent_bytes(source) / record_size);
   }
   const uint64_t record_count = source_starts.back();

@@ -49,6 +49,14 @@ void add_sources(const proto::JobRecord& job, const proto::Split& split,
   runs.source_count += source_ends.size();
 }
 
+// Returns 0 unless `job` is a compaction.
+uint32_t count_compacted_sources(const proto::JobRecord& job) {
+  const proto::PinnedInputs inputs(job);
+  if (!job.request().stores_sources() || inputs.get_count() == 0) return 0;
+  const proto::RangeSources& sources = inputs.get_file(inputs.get_count() - 1).sources();
+  return sources.first_index() + sources.column().source_count();
+}
+
 }  // namespace
 
 void visit_mapped_files(const proto::JobRecord& job,
@@ -116,6 +124,8 @@ void visit_mapped_files(const proto::JobRecord& job,
 
 RankedRuns rank_runs(const proto::JobRecord& job) {
   RankedRuns runs{.external_runs = list_external_runs(job)};
+  runs.source_count = count_compacted_sources(job);
+  const bool is_compaction = runs.source_count > 0;
   IdentityHash hash(job.run_set_id());
   std::optional<uint32_t> last_file_index;
   auto external = runs.external_runs.begin();
@@ -124,10 +134,8 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
          ++external) {
       external->run_id = runs.names.size();
       runs.names.push_back(external->name);
-      if (job.request().stores_sources()) {
-        runs.first_source_indexes.push_back(runs.source_count);
-        runs.source_count += external->source_count;
-      }
+      if (is_compaction)
+        runs.first_source_indexes.push_back(external->sources.value().first_index());
       runs.unit_count += external->unit_count;
       runs.max_row_bytes = std::max(runs.max_row_bytes, external->max_row_bytes);
       hash.add_values({external->name});
@@ -135,9 +143,12 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
   };
   for (const proto::Split& split : job.splits()) {
     add_external_runs(split.first_file_index());
-    if (job.request().stores_sources()) add_sources(job, split, last_file_index, runs);
+    if (job.request().stores_sources() && !is_compaction) {
+      add_sources(job, split, last_file_index, runs);
+    }
     for (const proto::RunSummary& run : job.mapped_splits().at(split.id()).runs()) {
       runs.names.push_back(run.name());
+      if (is_compaction) runs.first_source_indexes.push_back(0);  // Its rows have the new indexes.
       runs.unit_count += job.request().has_text_format() ? run.row_bytes() : run.record_count();
       runs.max_row_bytes = std::max(runs.max_row_bytes, run.max_row_bytes());
       hash.add_values({run.name()});
@@ -152,6 +163,12 @@ uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index) {
   return IdentityHash(job.seal_hash())
       .add_bytes(job.ranges(static_cast<int>(range_index)).SerializeAsString())
       .get_hash();
+}
+
+uint64_t count_retracted_records(const proto::PinnedInputs& inputs) {
+  uint64_t count = 0;
+  for (const proto::InputFile& file : inputs.get_files()) count += file.sources().retracted_count();
+  return count;
 }
 
 }  // namespace rangesort::partition

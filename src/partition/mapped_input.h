@@ -40,4 +40,7 @@ RankedRuns rank_runs(const proto::JobRecord& job);
 // Returns a hash of all that determines the content of one range file.
 uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index);
 
+// Returns how many records of `inputs` their job omits.
+uint64_t count_retracted_records(const proto::PinnedInputs& inputs);
+
 }  // namespace rangesort::partition

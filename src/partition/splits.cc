@@ -39,6 +39,7 @@ uint64_t estimate_part_bytes(const proto::InputFile& file, uint64_t offset_bytes
 
 void add_file_version(const proto::InputFile& file, uint64_t offset_bytes, IdentityHash& hash) {
   hash.add_bytes(file.version()).add_values({proto::get_stored_bytes(file)});
+  if (file.has_sources()) hash.add_values({hash_sources(file)});
   if (offset_bytes > 0) return;  // The map of a file's start confirms its hashes.
   for (const std::string& expected : file.expected_hashes()) hash.add_bytes(expected);
 }
@@ -56,13 +57,12 @@ class SplitPlanner {
     const uint64_t run_record_count =
         is_compressed ? sizes_.compressed_run_record_count : sizes_.raw_run_record_count;
     const uint64_t record_count = divide_rounding_up(size_bytes, record_size_);
-    // The parts of a compressed text file could not be proved without decompressing it.
-    const uint64_t frame_count = job_.request().has_text_format() ? 1 : file.frame_count();
     const uint64_t part_count =
         std::min({std::max(divide_rounding_up(record_count, run_record_count),
                            (size_bytes + sizes_.target_bytes / 2) / sizes_.target_bytes),
-                  record_count, is_compressed ? frame_count : UINT64_MAX});
-    if (part_count > 1) return add_parts(index, run_record_count, record_count, part_count);
+                  record_count, is_compressed ? file.frame_count() : UINT64_MAX});
+    if (part_count > 1 && is_divisible(job_.request(), file))
+      return add_parts(index, run_record_count, record_count, part_count);
     if (!can_extend_group(index, size_bytes, run_record_count)) {
       group_url_bytes_ = 0;
       proto::Split& split = splits_.emplace_back();
@@ -150,6 +150,19 @@ void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs
 
 uint64_t estimate_file_bytes(const proto::InputFile& file) {
   return proto::is_compressed(file) ? std::max<uint64_t>(file.size_bytes(), 1) : file.size_bytes();
+}
+
+uint64_t hash_sources(const proto::InputFile& file) {
+  if (!file.has_sources()) return 0;
+  IdentityHash hash(file.sources().column().seed());
+  for (const uint32_t index : file.sources().retracted_indexes()) hash.add_values({index});
+  return hash.add_values({file.sources().first_index()}).get_hash();
+}
+
+// The parts of a compressed text file could not be proved without decompressing it. The map of a
+// part of text does not know the index of its first record, which a source column needs.
+bool is_divisible(const proto::JobRequest& request, const proto::InputFile& file) {
+  return !request.has_text_format() || (!proto::is_compressed(file) && !file.has_sources());
 }
 
 Extents get_split_extents(const proto::PinnedInputs& inputs, const proto::Split& split,
@@ -249,6 +262,7 @@ std::vector<proto::Split> find_retained_splits(const proto::JobRecord& job,
   const auto is_same_file = [&](uint32_t pinned_index, uint32_t index) {
     const proto::InputFile& pinned = inputs.get_file(pinned_index);
     return index < files.size() && files[index].url() == pinned.url() &&
+           hash_sources(files[index]) == hash_sources(pinned) &&
            proto::get_stored_bytes(files[index]) == proto::get_stored_bytes(pinned) &&
            (proto::is_compressed(pinned) || files[index].size_bytes() == pinned.size_bytes());
   };

@@ -21,6 +21,12 @@ void set_split_id(const proto::JobRecord& job, const proto::PinnedInputs& inputs
 // Returns the size of a file's records, or an estimate that is positive.
 uint64_t estimate_file_bytes(const proto::InputFile& file);
 
+// Returns a hash of InputFile.sources, or 0 if `file` has none.
+uint64_t hash_sources(const proto::InputFile& file);
+
+// Returns whether several maps may share `file`.
+bool is_divisible(const proto::JobRequest& request, const proto::InputFile& file);
+
 // Has one extent for each file of `split` but the empty raw ones. If `file_indexes` is not null, it
 // gets the index of each extent's file.
 Extents get_split_extents(const proto::PinnedInputs& inputs, const proto::Split& split,
@@ -59,7 +65,8 @@ std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSi
                                       std::span<const ExternalRun> external_runs = {});
 
 // Returns two splits with the records of `split` in their order: halves of its files, or of its
-// part of one file. Requires: its files are raw, and it has at least two records.
+// part of one file. Requires: its files are raw, it has at least two records, and a single file is
+// divisible.
 std::array<proto::Split, 2> halve_split(const proto::JobRecord& job,
                                         const proto::PinnedInputs& inputs,
                                         const proto::Split& split);

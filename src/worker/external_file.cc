@@ -143,7 +143,7 @@ Result<std::pair<uint64_t, uint64_t>> ExternalFile::locate_block_start(uint64_t 
 Status ExternalFile::read_sources(uint64_t first_record_index,
                                   std::span<uint32_t> source_indexes) const {
   return describe_error(
-      output::read_source_indexes(get_range().sources(), first_record_index, source_indexes));
+      output::read_source_indexes(file_.sources().column(), first_record_index, source_indexes));
 }
 
 Status ExternalFile::make_corruption_error(std::string_view problem) const {

@@ -29,9 +29,8 @@ void move_to_start(std::span<std::byte>& bytes, std::span<std::byte> buffer) {
 ExternalStream::ExternalStream(const Options& options, const proto::ExternalFiles& run)
     : options_(options), run_(run) {
   if (run.files().empty()) return;
-  const uint32_t source_count = run.files(0).sorted_range().sources().source_count();
-  if (!run.retracted_indexes().empty()) filter_.resize(source_count);
-  for (const uint32_t index : run.retracted_indexes()) filter_.at(index) = true;
+  const uint32_t source_count = run.files(0).sources().column().source_count();
+  filter_ = output::make_source_filter(source_count, run.retracted_indexes());
   has_sources_ = !filter_.empty() || (!options.first_source_indexes.empty() && source_count > 1);
 }
 

@@ -9,6 +9,7 @@
 #include "input/stored_checksums.h"
 #include "proto/input_file.h"
 #include "worker/input_memory.h"
+#include "worker/range_sources.h"
 #include "worker/run_sorter.h"
 #include "worker/run_start_recorder.h"
 #include "worker/split_writer.h"
@@ -55,6 +56,7 @@ class SplitMapper {
         format_{record_size_, task_.record_terminator()},
         scanner_(task_.split_id(), state.extents.size(), format_, task_.first_run_index(),
                  task_.sample_rates()),
+        filter_(state.extents, record_size_),
         run_starts_(kMaxRunStartBytes * memory.records.size() / state.resources.arena.get_size()),
         writer_(
             state, memory.records, scanner_.get_split(),
@@ -88,7 +90,10 @@ class SplitMapper {
   }
 
  private:
-  bool records_run_starts() const { return !task_.writes_no_runs() && !proto::is_segment(task_); }
+  // The size of a segment is that of its runs, which lack the retracted records.
+  bool records_run_starts() const {
+    return !task_.writes_no_runs() && !proto::is_segment(task_) && !filter_.has_retractions();
+  }
   uint64_t choose_checkpoint_interval() const {
     const uint64_t run_bytes = task_.run_record_count() * record_size_;
     return records_run_starts() ? RunStartRecorder::choose_checkpoint_interval(run_bytes) : 0;
@@ -99,7 +104,9 @@ class SplitMapper {
     const uint64_t record_count = block.records.size() / record_size_;
     Status status = scanner_.add_records(block);
     if (records_run_starts()) run_starts_.add_records(block, scanner_.get_split().runs_size());
-    if (writer_.is_sorting() && record_count > 0) {
+    if (filter_.has_retractions()) {
+      filter_.add_block(block);
+    } else if (writer_.is_sorting() && record_count > 0) {
       if (run_extent_index_.value_or(block.extent_index) != block.extent_index)
         sorter_->start_source();
       run_extent_index_ = block.extent_index;
@@ -122,6 +129,7 @@ class SplitMapper {
     sorter_ = sorter.get();
     run_extent_index_.reset();
     RS_RETURN_IF_ERROR(read_run(memory.size()));
+    if (filter_.has_retractions() && !scanner_.has_run_records()) return {};
     return writer_.finish_run(std::move(sorter), scanner_.finish_run(), reader_.has_ended());
   }
 
@@ -137,8 +145,21 @@ class SplitMapper {
       RS_ASSIGN_OR_RETURN(const size_t size_bytes,
                           attach_failure_cause(reader_.read_records(buffer), ErrorSource::kInput));
       count -= size_bytes / record_size_;
+      if (filter_.has_retractions() && !writer_.has_bad_file()) {
+        RS_RETURN_IF_ERROR(add_live_records(buffer.first(size_bytes)));
+      }
     }
     return {};
+  }
+
+  Status add_live_records(std::span<std::byte> load) {
+    RS_ASSIGN_OR_RETURN(const RetractionFilter::Omission omission,
+                        attach_failure_cause(filter_.omit_records(load), ErrorSource::kInput));
+    context_.set_activity(Activity::kSort);
+    scanner_.omit_records(omission.record_count, omission.checksum);
+    if (writer_.is_sorting())
+      sorter_->add_records(load.size() / record_size_ - omission.record_count);
+    return writer_.get_progress().skip_records(omission.record_count);
   }
 
   const proto::MapTask& task_;
@@ -147,6 +168,7 @@ class SplitMapper {
   const uint32_t record_size_;
   const input::RecordFormat format_;
   input::RecordScanner scanner_;
+  RetractionFilter filter_;
   RunStartRecorder run_starts_;
   SplitWriter writer_;
   const RunSorter::Options sort_options_;

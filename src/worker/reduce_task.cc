@@ -199,7 +199,7 @@ class RangeMerger {
     RS_ASSIGN_OR_RETURN(fetch::SliceList slices, batch->read_window(0, staging));
     ExternalWindow window(
         format, input, cuts.interval(), std::move(slices),
-        std::span(job_.first_source_indexes).first(job_.source_count > 1 ? input.runs_size() : 0),
+        job_.source_count > 1 ? job_.first_source_indexes : std::span<const uint32_t>(),
         batch->get_unused_memory(), context_);
     const bool is_last = index + 1 == window_sizes_bytes_.size();
     RS_RETURN_IF_ERROR(row_writer_

@@ -83,6 +83,7 @@ void RunSorter::omit_records() {
 }
 
 void RunSorter::start_sort() {
+  if (load_record_count_ == 0) return;  // All records of the last load are retracted.
   options_.set_activity(Activity::kSort);
   if (!std::exchange(is_load_filtered_, true)) omit_records();
   sorter_->start_sort(load_record_count_);
@@ -107,7 +108,7 @@ Result<SortedFile> RunSorter::write_load(const run::RunPlan& plan, const run::Ru
 Result<SortedFile> RunSorter::write_unchecked_run(const run::RunPlan& plan,
                                                   const run::RunSummary& summary) {
   if (chunks_.empty()) return write_load(plan, summary);
-  RS_RETURN_IF_ERROR(spill_load());
+  if (load_record_count_ > 0) RS_RETURN_IF_ERROR(spill_load());
   const size_t fan_in = get_max_merge_fan_in(memory_.size());
   while (chunks_.size() > fan_in) {
     std::vector<SortedFile> chunks = std::exchange(chunks_, {});

@@ -11,6 +11,7 @@
 #include "partition/text_memory.h"
 #include "provenance/content_digest.h"
 #include "sort/row_sorter.h"
+#include "worker/range_sources.h"
 #include "worker/row_run_sorter.h"
 
 namespace rangesort::worker {
@@ -47,6 +48,7 @@ class TextMapper final : public input::TextConsumer {
                                       .max_bad_record_count = task_.max_bad_record_count()};
     options.sample_rates = state_.task.sample_rates();
     if (task_.has_record_start_offset()) options.record_start_offset = task_.record_start_offset();
+    open_sources();
     Status status = start_run();
     if (status.ok()) {
       status = attach_failure_cause(
@@ -61,6 +63,11 @@ class TextMapper final : public input::TextConsumer {
   Status add_row(const sort::RowContent& content, uint64_t hash) override {
     sort::RowContent row = content;
     if (stores_sources_) row.source = 0;
+    if (sources_) {
+      RS_ASSIGN_OR_RETURN(const std::optional<uint32_t> source, sources_->read_source());
+      if (!source) return {};
+      if (stores_sources_) row.source = source;
+    }
     const uint64_t row_bytes = row.get_row_bytes();
     if (run_.record_count > 0 &&
         run_.row_bytes + row_bytes + (run_.record_count + 1) * sort::kSortBytesPerRow >
@@ -69,7 +76,7 @@ class TextMapper final : public input::TextConsumer {
       RS_RETURN_IF_ERROR(start_run());
     }
     if (std::exchange(has_extent_ended_, false) && run_.record_count > 0) ++run_.source_offset;
-    if (stores_sources_) row.source = run_.source_offset;
+    if (stores_sources_ && !sources_) row.source = run_.source_offset;
     ++run_.record_count;
     run_.checksum += hash;
     run_.ordered_hash =
@@ -95,6 +102,7 @@ class TextMapper final : public input::TextConsumer {
     split_.set_rejected_count(split_.rejected_count() + part.rejected_records_size());
     *split_.add_contents() = std::move(content);
     RS_RETURN_IF_ERROR(writer_.end_extent(extent_index, status));
+    open_sources();
     is_sorting_ = writer_.is_sorting();
     return {};
   }
@@ -132,6 +140,16 @@ class TextMapper final : public input::TextConsumer {
     *failure.mutable_text_part() = part;
     failure.set_required_arena_bytes(lacks_memory ? text::kMaxRecordBytes : 0);
     return attach_failure(status, failure);
+  }
+
+  // Call it before each extent.
+  void open_sources() {
+    sources_.reset();
+    if (split_.contents_size() == state_.extents.size()) return;
+    const proto::Extent& extent = state_.extents[split_.contents_size()];
+    if (!extent.file().has_sources()) return;
+    RS_CHECK(extent.offset_bytes() == 0);
+    sources_.emplace(extent.file().sources());
   }
 
   Status start_run() {
@@ -187,6 +205,7 @@ class TextMapper final : public input::TextConsumer {
   text::RecordSyntax syntax_;
   proto::MappedSplit split_;
   SplitWriter writer_;
+  std::optional<RowSourceReader> sources_;  // Of the extent that is being read.
   // Of the run that is being read.
   Run run_;
   std::unique_ptr<RowRunSorter> sorter_;

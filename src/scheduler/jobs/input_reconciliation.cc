@@ -50,9 +50,7 @@ void log_input_change(Context& context, const proto::JobRecord& job,
 // The samples depend on the job's other outputs, and on no record.
 bool has_same_order(const proto::SortedRange& left, const proto::SortedRange& right) {
   return left.block_digest() == right.block_digest() &&
-         left.first_ordinal() == right.first_ordinal() &&
-         left.sources().seed() == right.sources().seed() &&
-         left.retractions().SerializeAsString() == right.retractions().SerializeAsString();
+         left.first_ordinal() == right.first_ordinal();
 }
 
 // Returns InputFile.checksum, which a published input list has only in the range's digest.
@@ -157,8 +155,13 @@ InputDifference::InputDifference(const proto::JobRecord& job,
     const bool has_same_hashes =
         job.state() == proto::SUCCEEDED ||
         std::ranges::equal(file.expected_hashes(), pinned.expected_hashes());
+    // A published input list has neither of these two fields.
+    const bool may_be_published =
+        job.state() == proto::SUCCEEDED && !pinned.has_sorted_range() && !pinned.has_sources();
     const bool has_same_range =
-        !pinned.has_sorted_range() || has_same_order(pinned.sorted_range(), file.sorted_range());
+        (!pinned.has_sorted_range() ||
+         has_same_order(pinned.sorted_range(), file.sorted_range())) &&
+        (may_be_published || partition::hash_sources(pinned) == partition::hash_sources(file));
     if (has_same_size && has_same_hashes && has_same_range &&
         is_pinned_version(pinned.version(), file.version()))
       continue;

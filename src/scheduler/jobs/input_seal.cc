@@ -256,7 +256,7 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
   std::optional<std::string> unread_url;
   std::set<uint32_t> unverified_indexes;
   proto::RecordCounts counts;
-  retracted_count_ = 0;
+  uint64_t retracted_count = 0;
   partition::visit_mapped_files(job, [&](uint32_t index, proto::InputFile file) {
     if (!unread_url && !file.has_digest()) unread_url = file.url();
     if (!file.expected_hashes().empty() &&
@@ -267,7 +267,7 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
       corrupt_file.emplace(index, file);
     }
     counts.set_record_count(counts.record_count() + file.digest().record_count());
-    retracted_count_ += file.sorted_range().retractions().record_count();
+    retracted_count += file.sources().retracted_count();
     if (has_removed_sources) sources.push_back(proto::make_source_file(file));
     file.clear_digest();
     packer.add_file(std::move(file));
@@ -286,13 +286,16 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
   if (!check_duplicates(duplicate_urls)) return;
   proto::InputSet input = std::move(packer).finish_set();
   if (job_.format.has_rows()) {
-    counts.set_record_count(counts.record_count() - retracted_count_);
+    counts.set_record_count(counts.record_count() - retracted_count);
     for (const auto& [split_id, split] : job.mapped_splits()) {
       counts.set_rejected_count(counts.rejected_count() + split.rejected_count());
     }
     job_.error = check_text_input(job, counts);
     if (job_.error) return;
     *input.mutable_record_counts() = counts;
+  } else if (retracted_count > 0) {
+    input.mutable_record_counts()->set_record_count(
+        input.size().input_bytes() / job_.format.get_unit_size() - retracted_count);
   }
   *input.mutable_provenance() = job.provenance();
   drop_renamed_sources(std::move(sources), *input.mutable_provenance());
@@ -302,10 +305,9 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
 bool InputSeal::try_accept_input() {
   if (!is_confirmed() || !input_) return false;
   const proto::RecordCounts& counts = input_->record_counts();
-  const uint64_t record_count =
-      job_.format.has_rows()
-          ? counts.record_count() + counts.rejected_count()
-          : input_->size().input_bytes() / job_.format.get_unit_size() - retracted_count_;
+  const uint64_t record_count = input_->has_record_counts()
+                                    ? counts.record_count() + counts.rejected_count()
+                                    : input_->size().input_bytes() / job_.format.get_unit_size();
   is_accepted_ = is_accepted_ || (try_claim_sources() && check_record_count(record_count));
   return is_accepted_;
 }

@@ -49,8 +49,7 @@ class InputSeal {
   // Of a listing without a difference, whose confirm_input waits for the next step.
   std::optional<Result<std::vector<std::string>>> deferred_duplicate_urls_;
   std::optional<proto::InputSet> input_;
-  uint64_t retracted_count_ = 0;  // Records in input_ that the reducers omit.
-  bool is_accepted_ = false;      // Of input_.
+  bool is_accepted_ = false;  // Of input_.
   bool is_prepared_ = false;
 };
 

@@ -10,6 +10,7 @@
 #include "input/duplicate_files.h"
 #include "input/file_names.h"
 #include "partition/identity_hash.h"
+#include "partition/mapped_input.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/late_files.h"
@@ -146,9 +147,10 @@ std::string compare_record_count(const proto::JobRecord& job, const proto::JobRe
                        expected_count);
   }
   const proto::RecordCounts& counts = job.record_counts();
-  const uint64_t record_count = request.has_text_format()
-                                    ? counts.record_count() + counts.rejected_count()
-                                    : job.input_bytes() / request.record_size();
+  const uint64_t record_count =
+      job.has_record_counts() ? counts.record_count() + counts.rejected_count()
+                              : job.input_bytes() / request.record_size() -
+                                    partition::count_retracted_records(proto::PinnedInputs(job));
   if (record_count == expected_count) return {};
   return fmt::format("it pinned record_count={}, not expect_records={}", record_count,
                      expected_count);

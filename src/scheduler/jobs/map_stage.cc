@@ -514,6 +514,9 @@ bool MapStage::try_halve_splits() {
     if (!entry.is_size_estimated && !job.mapped_splits().contains(entry.split.id()) &&
         half_count > entry.split.run_record_count() / kMaxRunDivisor &&
         kMaxStoredRatio * entry.size_bytes > scratch.max_disk_bytes) {
+      const partition::Extents extents = catalog_.get_extents(index);
+      if (extents.size() == 1 && !partition::is_divisible(job.request(), extents[0].file()))
+        continue;
       split_ids.insert(entry.split.id());
     }
   }

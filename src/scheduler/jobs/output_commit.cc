@@ -20,6 +20,7 @@
 #include <set>
 
 #include "partition/external_runs.h"
+#include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/record_sizes.h"
@@ -29,13 +30,21 @@ namespace {
 
 using Kind = OutputOperation::Kind;
 
+// Returns that of the input's records that are not retracted.
+uint64_t compute_live_checksum(const proto::JobRecord& job) {
+  uint64_t checksum = 0;
+  partition::visit_mapped_files(job, [&](uint32_t, const proto::InputFile& file) {
+    checksum += file.digest().checksum() - file.sources().retracted_checksum();
+  });
+  return checksum;
+}
+
 // Compares the accepted files with the runs: counts, sizes, checksums and order. Returns the first
 // difference. Requires: every range has an accepted file.
 std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
   uint64_t input_count = 0;
   uint64_t input_checksum = 0;
   uint64_t record_bytes = 0;
-  uint64_t retracted_count = 0;
   for (const auto& [split_id, split] : job.mapped_splits()) {
     for (const proto::RunSummary& run : split.runs()) {
       input_count += run.record_count();
@@ -47,7 +56,15 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
     input_count += run.record_count;
     input_checksum += run.checksum;
     record_bytes += run.unit_count;
-    retracted_count += run.retractions.record_count();
+  }
+  const uint64_t retracted_count =
+      job.has_record_counts() ? partition::count_retracted_records(proto::PinnedInputs(job)) : 0;
+  const uint64_t live_checksum = retracted_count > 0 ? compute_live_checksum(job) : input_checksum;
+  if (live_checksum != input_checksum) {
+    return fmt::format(
+        "runs have checksum={:016x}, but input without retracted_count={} has "
+        "checksum={:016x}",
+        input_checksum, retracted_count, live_checksum);
   }
   // Text may have headers, blank lines and rejected records, and lack its last terminator.
   const uint64_t input_bytes =
