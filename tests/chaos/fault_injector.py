@@ -42,7 +42,7 @@ class FaultInjector:
         self._is_injecting = True
         self._budget_bytes = WORKER_MEMORY_BYTES[cluster.storage.name]
 
-    def start_cluster(self):
+    def start_cluster(self, worker_count=None):
         """Returns the coordinator addresses for clients."""
         cluster = self._cluster
         cluster.state_url = f"{self._storage.url}/0"
@@ -54,24 +54,25 @@ class FaultInjector:
             self._log_gates[index].open()
             cluster.start_coordinator(*["--standby"][:index],
                                       faults=self._draw_coordinator_rules(index))
-        for index in range(self._generator.randint(2, 5)):
+        for index in range(worker_count or self._generator.randint(2, 5)):
             self._start_worker(f"worker-{index}")
         return self._proxy_coordinators("clients")
 
-    def inject_faults(self, duration_seconds):
+    def list_faults(self):
+        return [self.kill_worker, self.terminate_worker, self.wipe_scratch, self.roll_back_scratch,
+                self.pause_worker, self.kill_leader, self.pause_leader, self.kill_all_processes,
+                self.cut_link, self.isolate_node, self.reset_connections, self.flip_bit_in_transit,
+                self.corrupt_run, self.truncate_run, self.delete_run, self.delete_staged_range,
+                self.back_up_state, self.block_state_log, self.restart_standby]
+
+    def inject_faults(self, duration_seconds, is_load_finished=lambda: False):
         """Injects a random subset of the fault kinds, then ends every outage."""
-        faults = self._generator.sample(
-            [self.kill_worker, self.terminate_worker, self.wipe_scratch, self.roll_back_scratch,
-             self.pause_worker, self.kill_leader, self.pause_leader, self.kill_all_processes,
-             self.cut_link, self.isolate_node, self.reset_connections, self.flip_bit_in_transit,
-             self.corrupt_run, self.truncate_run, self.delete_run, self.delete_staged_range,
-             self.back_up_state, self.block_state_log, self.restart_standby],
-            self._generator.randint(4, 9))
+        faults = self._generator.sample(self.list_faults(), self._generator.randint(4, 9))
         if self.delete_staged_range in faults or self.corrupt_run in faults:
             faults.append(self.replace_staged_range)
         end_time = time.monotonic() + duration_seconds
         next_fault_time = time.monotonic() + 0.5
-        while (now := time.monotonic()) < end_time:
+        while (now := time.monotonic()) < end_time and not is_load_finished():
             self.supervise_cluster()
             if now >= next_fault_time:
                 fault = self._generator.choice(faults)
@@ -99,6 +100,12 @@ class FaultInjector:
             if time.monotonic() >= end_time:
                 del self._outage_ends[target]
                 self._end_outage(target)
+
+    def supervise_until_done(self, future):
+        while not future.done():
+            self.supervise_cluster()
+            time.sleep(0.05)
+        future.result()
 
     def has_restored_state(self):
         return self._state_version > 0
@@ -260,7 +267,7 @@ class FaultInjector:
             self._cluster.environment = {**self._cluster.environment,
                                          "AWS_ENDPOINT_URL": f"http://{address}"}
 
-    def _start_worker(self, name):
+    def _start_worker(self, name, *options, prefix=()):
         cluster = self._cluster
         address = cluster.reserve_address()
         scratch_directory = cluster.directory / name
@@ -273,8 +280,8 @@ class FaultInjector:
             "--listen", address,
             "--advertise", self._create_proxy("peers", name, address) if is_proxied else address,
             "--scratch", scratch_directory, "--memory", self._budget_bytes,
-            "--threads", self._generator.randint(1, 2),
-            faults=self._draw_worker_rules(), process_type=Worker)
+            "--threads", self._generator.randint(1, 2), *options,
+            faults=self._draw_worker_rules(), prefix=prefix, process_type=Worker)
         worker.scratch_directory = scratch_directory
         cluster.workers.append(worker)
 

@@ -18,10 +18,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from chaos.checker import count_coverage, find_violations, print_coverage
+from chaos.dataset_workload import DatasetWorkload
 from chaos.fault_injector import FaultInjector
 from chaos.history import History, read_history
+from chaos.job_workload import GrowthWorkload, JobWorkload
 from chaos.load import Load
 from chaos.record_formats import RECORD_FORMATS
+from chaos.workload import run_workload
 from support.cluster import BINARY, Cluster
 from support.process import TIMEOUT_SECONDS
 from support.storage import MinioServer, PosixStorage, S3Storage
@@ -29,6 +32,7 @@ from support.storage import MinioServer, PosixStorage, S3Storage
 CLIENT_COUNT = 3
 MAX_RECORD_COUNT = 150_000
 CLEANUP_TIMEOUT_SECONDS = 45
+WORKLOADS = {"jobs": JobWorkload, "growth": GrowthWorkload, "dataset": DatasetWorkload}
 
 
 def wait_for_cleanup(cluster, injector, load):
@@ -55,10 +59,7 @@ def record_run(cluster, seed, duration_seconds, format_name="fixed"):
         load.write_datasets(RECORD_FORMATS[format_name], MAX_RECORD_COUNT)
         clients = executor.submit(load.run_clients, CLIENT_COUNT, duration_seconds, TIMEOUT_SECONDS)
         injector.inject_faults(duration_seconds)
-        while not clients.done():
-            injector.supervise_cluster()
-            time.sleep(0.05)
-        clients.result()
+        injector.supervise_until_done(clients)
         load.read_all_outputs()
         # A restored state has forgotten jobs, and files of unknown jobs are never deleted.
         if not injector.has_restored_state() and (
@@ -81,12 +82,17 @@ def run_seed(arguments):
             else:
                 storage = PosixStorage(directory / "storage")
             cluster = stack.enter_context(Cluster(directory / "cluster", storage))
-            events = record_run(cluster, seed, options.duration, options.format)
+            if options.workload in WORKLOADS:
+                violations, coverage = {}, run_workload(
+                    WORKLOADS[options.workload], cluster, seed, options.duration, options.megabytes)
+            else:
+                events = record_run(cluster, seed, options.duration, options.format)
+                violations, coverage = find_violations(events), count_coverage(events)
     except Exception:
         return seed, {"runner": traceback.format_exc()}, collections.Counter()
-    if not (violations := find_violations(events)):
+    if not violations:
         shutil.rmtree(directory)
-    return seed, violations, count_coverage(events) + collections.Counter([("runs", storage.name)])
+    return seed, violations, coverage + collections.Counter([("runs", storage.name)])
 
 
 def main():
@@ -98,6 +104,10 @@ def main():
     parser.add_argument("--storage", nargs="+", choices=("posix", "s3"), default=("posix", "s3"),
                         help="back ends, which the seeds use in turn")
     parser.add_argument("--format", choices=RECORD_FORMATS, default="fixed")
+    parser.add_argument("--workload", choices=("clients", *WORKLOADS), default="clients",
+                        help="the others draw their format and key from the seed")
+    parser.add_argument("--megabytes", type=float, default=10,
+                        help="the input size of a workload other than clients")
     options = parser.parse_args()
     options.directory = Path(tempfile.mkdtemp(prefix="rangesort-chaos-"))
     total_coverage = collections.Counter()
