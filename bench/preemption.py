@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Times jobs on preemptible hosts, small disks and a growing cluster, with limited links.
+"""Times jobs on preemptible hosts, small disks, a growing cluster and beside urgent jobs.
 
-Hosts are network namespaces, and the input, the output and the run storage are in MinIO. Times are
-multiples of T, that of the same input without a fault or --run-storage. Each output is verified
-against its input. Needs `minio`, `mc`, `ip` and `tc` on PATH.
+Hosts are network namespaces with limited links, and the input, the output and the run storage are
+in MinIO. Times are multiples of T, that of the same input without a fault or --run-storage. With
+urgent jobs, the figure is the delay divided by the time that those take on an idle cluster. Each
+output is verified against its input. Needs `minio`, `mc`, `ip` and `tc` on PATH.
 
 Example: bench/preemption.py build/rangesort --case quarter-life --case small-scratch
 """
@@ -17,6 +18,7 @@ import os
 import random
 import secrets
 import shutil
+import statistics
 import tempfile
 import threading
 import time
@@ -31,6 +33,8 @@ from machine import run_command, start_process
 from main_job import start_store, try_command, wait_until
 
 RECORD_SIZE = 100
+URGENT_JOB_COUNT = 10
+URGENT_JOB_BYTES = 1_000_000
 COORDINATOR = ["--coordinator", f"{COORDINATOR_IP}:7400"]
 
 
@@ -45,6 +49,7 @@ class Case:
     rack_loss_progress: float | None = None  # The share of the reduces at which a quarter is lost.
     initial_host_count: int | None = None  # The others join as the reduces start.
     scratch_fraction: float | None = None  # Of the input, which is as large as its runs.
+    urgent_job_gap: float | None = None  # Before each small job of a higher priority, times T.
 
     def get_reference(self) -> "Case":
         return Case(self.input_name, self.link_mbit, has_run_storage=False)
@@ -65,6 +70,8 @@ CASES = {
     "growth": Case(link_mbit=48, has_run_storage=False, initial_host_count=2),
     "half-scratch": Case(scratch_fraction=0.5),
     "small-scratch": Case(scratch_fraction=0.1),
+    "priorities": Case(has_run_storage=False, urgent_job_gap=1 / 30),
+    "priorities-spread": Case(has_run_storage=False, urgent_job_gap=1 / 14),
 }
 
 
@@ -162,6 +169,35 @@ class Job(contextlib.ExitStack):
                 and status["reduces"]["completed"] >= fraction * status["reduces"]["total"])
         wait_until(has_progressed, f"fraction={fraction} of the reduces")
 
+    def _run_urgent_job(self, name: str) -> float:
+        """Returns the seconds from its submission to its end."""
+        start_time = time.monotonic()
+        status = self._query_coordinator(
+            "submit", "--priority", 1, "--input", "s3://scans/urgent.bin", "--output",
+            f"{self._output_url}-urgent/{name}", "--key", "0:10", "--record-size", RECORD_SIZE)
+        if status.get("state") != "succeeded":
+            raise RuntimeError(f"urgent job name={name}: status={status}")
+        return time.monotonic() - start_time
+
+    def _interrupt_job(self, gap_seconds: float) -> list[float]:
+        latencies = []
+        for index in range(URGENT_JOB_COUNT):
+            time.sleep(gap_seconds)
+            if self._query_coordinator("status", self._job_id)["state"] == "succeeded":
+                break
+            latencies.append(self._run_urgent_job(str(index)))
+        return latencies
+
+    def _summarize_urgent_jobs(self, latencies: list[float]) -> Figures:
+        """Requires: the cluster is idle."""
+        idle_seconds = statistics.median(self._run_urgent_job(f"idle-{index}")
+                                         for index in range(5))
+        for index in range(len(latencies)):
+            run_command([self._options.binary, "verify", f"{self._output_url}-urgent/{index}"])
+        return {"urgent_jobs": len(latencies), "urgent_idle_seconds": idle_seconds,
+                "urgent_median_seconds": statistics.median(latencies),
+                "urgent_max_seconds": max(latencies)}
+
     def measure_job(self, seed: str, reference_seconds: float) -> Figures:
         """With growth, the time counts from the arrival of the new hosts."""
         case, host_count = self._case, self._case.initial_host_count or self._options.hosts
@@ -187,6 +223,8 @@ class Job(contextlib.ExitStack):
                     self._wait_for_reduces(0)
                     start_time = time.monotonic()
                     self._add_hosts(self._options.hosts - host_count)
+                latencies = (self._interrupt_job(case.urgent_job_gap * reference_seconds)
+                             if case.urgent_job_gap else [])
                 status = self._query_coordinator("wait", self._job_id, "--timeout",
                                                  f"{self._options.timeout}s")
                 wall_seconds = time.monotonic() - start_time
@@ -200,7 +238,9 @@ class Job(contextlib.ExitStack):
         self._check_storage()
         return {"seconds": wall_seconds, "lost_hosts": self._loss_count,
                 "repeated_input": status["reexecuted_bytes"] / status["input_bytes"],
-                "store_reads": request_count,
+                "store_reads": request_count, "map_attempts": status["maps"]["attempts"],
+                "reduce_attempts": status["reduces"]["attempts"],
+                **(self._summarize_urgent_jobs(latencies) if latencies else {}),
                 **{phase: status["phase_seconds"].get(phase, 0.0)
                    for phase in ("map", "rebalance", "reduce", "commit")}}
 
@@ -238,6 +278,8 @@ def main() -> None:
         start_store(directory, stack, f"{STORE_IP}:9000")
         for input_name in {case.input_name for case in cases.values()}:
             upload_input(input_name, options, directory)
+        (directory / "urgent.bin").write_bytes(random.Random(0).randbytes(URGENT_JOB_BYTES))
+        run_command(["mc", "cp", "--quiet", directory / "urgent.bin", "store/scans/"])
 
         def run_case(name: str, case: Case, seed: str, reference_seconds: float) -> Figures:
             with tempfile.TemporaryDirectory(dir=directory) as job_directory:
@@ -261,7 +303,11 @@ def main() -> None:
                 # The ideal of a growth is that of a cluster that had all hosts from the start.
                 ideal_seconds = (reference["seconds"] if case.initial_host_count is None
                                  else reference["reduce"] + reference["commit"])
-                seconds = run_case(name, case, seed, reference["seconds"])["seconds"]
+                figures = run_case(name, case, seed, reference["seconds"])
+                seconds = figures["seconds"]
+                if case.urgent_job_gap:
+                    seconds -= reference["seconds"]
+                    ideal_seconds = figures["urgent_jobs"] * figures["urgent_idle_seconds"]
                 ratios[name].append(f"{seconds / ideal_seconds:.2f}")
     print_rows([["time / T", *(f"round {index}" for index in range(options.rounds))],
                 *([name, *values] for name, values in ratios.items())])
