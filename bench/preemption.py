@@ -71,7 +71,7 @@ CASES = {
     "half-scratch": Case(scratch_fraction=0.5),
     "small-scratch": Case(scratch_fraction=0.1),
     "priorities": Case(has_run_storage=False, urgent_job_gap=1 / 30),
-    "priorities-spread": Case(has_run_storage=False, urgent_job_gap=1 / 14),
+    "priorities-spread": Case(has_run_storage=False, urgent_job_gap=1 / 20),
 }
 
 
@@ -180,12 +180,14 @@ class Job(contextlib.ExitStack):
         return time.monotonic() - start_time
 
     def _interrupt_job(self, gap_seconds: float) -> list[float]:
+        """Returns the latency of each urgent job that ends before the large one."""
         latencies = []
         for index in range(URGENT_JOB_COUNT):
             time.sleep(gap_seconds)
+            latency = self._run_urgent_job(str(index))
             if self._query_coordinator("status", self._job_id)["state"] == "succeeded":
                 break
-            latencies.append(self._run_urgent_job(str(index)))
+            latencies.append(latency)
         return latencies
 
     def _summarize_urgent_jobs(self, latencies: list[float]) -> Figures:
@@ -235,12 +237,14 @@ class Job(contextlib.ExitStack):
         if status.get("state") != "succeeded":
             raise RuntimeError(f"status={self._query_coordinator('status', self._job_id)}")
         request_count = count_store_requests() - start_request_count
+        urgent_figures = self._summarize_urgent_jobs(latencies) if latencies else {}
         self._check_storage()
-        return {"seconds": wall_seconds, "lost_hosts": self._loss_count,
+        return {"seconds": wall_seconds, "job_seconds": status["elapsed_seconds"],
+                "lost_hosts": self._loss_count,
                 "repeated_input": status["reexecuted_bytes"] / status["input_bytes"],
                 "store_reads": request_count, "map_attempts": status["maps"]["attempts"],
                 "reduce_attempts": status["reduces"]["attempts"],
-                **(self._summarize_urgent_jobs(latencies) if latencies else {}),
+                **urgent_figures,
                 **{phase: status["phase_seconds"].get(phase, 0.0)
                    for phase in ("map", "rebalance", "reduce", "commit")}}
 
@@ -306,7 +310,7 @@ def main() -> None:
                 figures = run_case(name, case, seed, reference["seconds"])
                 seconds = figures["seconds"]
                 if case.urgent_job_gap:
-                    seconds -= reference["seconds"]
+                    seconds = figures["job_seconds"] - reference["job_seconds"]
                     ideal_seconds = figures["urgent_jobs"] * figures["urgent_idle_seconds"]
                 ratios[name].append(f"{seconds / ideal_seconds:.2f}")
     print_rows([["time / T", *(f"round {index}" for index in range(options.rounds))],

@@ -80,6 +80,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [coordinator-takeover](coordinator-takeover.md): when a standby takes over.
 - [coordinator-memory](coordinator-memory.md): memory with many files and ranges.
 - [failure-policy](failure-policy.md): relative health, lost work and one budget.
+- [priorities](priorities.md): an outranked job finishes its running tasks.
 - [holder-liveness](holder-liveness.md): telling a busy holder from an unreachable one.
 - [fault-costs](fault-costs.md): what a lost worker or store host costs, and why.
 - [host-faults](host-faults.md): a slow disk and a partition on hosts with several workers.

@@ -39,6 +39,50 @@ TEST(ChurnTest, JobWithoutNetProgressIsBlockedUntilItAdvances) {
   EXPECT_EQ(scenario.get_status().blocked_reason(), "");
 }
 
+TEST(ChurnTest, RareRangesBetweenLossesDoNotHideTheBlock) {
+  Scenario scenario(4);
+  set_map_duration(scenario, 20s);
+  for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = Scenario::kNever;
+  for (size_t round = 0; round < 20; ++round) {
+    replace_worker(scenario, round % 4);
+    if (round % 3 == 2) {
+      const uint64_t range_count = scenario.get_status().reduces().completed();
+      for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = 10ms;
+      scenario.run_for(100ms);
+      for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = Scenario::kNever;
+      ASSERT_GT(scenario.get_status().reduces().completed(), range_count);
+    }
+    scenario.run_for(7s);
+    if (round >= 4) {
+      EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("workers keep being lost"));
+    }
+  }
+}
+
+TEST(ChurnTest, MapsWhoseRunsAreLostAreNoProgress) {
+  Scenario scenario(4, /*runs_per_worker=*/100, 1, SIZE_MAX, proto::MAP);
+  set_map_duration(scenario, 10s);
+  scenario.run_for(10s);
+  for (size_t round = 0; round < 10; ++round) {
+    replace_worker(scenario, round % 4);
+    scenario.run_for(7s);
+    if (round >= 4) {
+      EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("workers keep being lost"));
+    }
+  }
+  EXPECT_GT(scenario.count_map_reruns(), 10);
+}
+
+TEST(ChurnTest, LossesBetweenWhichTheStoredRunsGrowAreNoBlock) {
+  Scenario scenario(4, /*runs_per_worker=*/1000, 1, SIZE_MAX, proto::MAP);
+  for (size_t round = 0; round < 10; ++round) {
+    replace_worker(scenario, 0);
+    scenario.run_for(7s);
+    EXPECT_EQ(scenario.get_status().blocked_reason(), "");
+  }
+  EXPECT_GT(scenario.count_map_reruns(), 10);
+}
+
 TEST(ChurnTest, LossesBetweenWhichTheJobAdvancesAreNoBlock) {
   Scenario scenario(4);
   for (size_t round = 0; round < 12; ++round) {

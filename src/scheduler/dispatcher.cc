@@ -352,13 +352,14 @@ void Dispatcher::advance_jobs() {
         maps.attempts = relocation_->take_attempts();
       }
       relocation_.reset();
+      suspension_deadline_.reset();
       execution_ = std::make_unique<JobExecution>(
           context_, cluster_, *next, get_or_add_details(next->job_id()), std::move(maps));
       registry_.start_job(*next);
     }
     if (!execution_) return;
     if (try_suspend_job()) continue;
-    execution_->advance_stages();
+    if (!suspension_deadline_) execution_->advance_stages();
     if (execution_->is_published()) {
       const proto::JobRecord& job = execution_->get_job();
       const auto published = execution_->get_commit().get_published_job();
@@ -417,9 +418,17 @@ bool Dispatcher::try_suspend_job() {
   const bool is_brief = !execution_->get_commit().has_long_verification() &&
                         context_.get_storage_error(job.job_id()).ok();
   const bool is_committing = job.phase() == proto::COMMIT && (job.commit_decided() || is_brief);
-  if (is_committing || !std::exchange(may_be_outranked_, false) || !registry_.is_outranked(job)) {
+  const std::optional<Instant> deadline = std::exchange(suspension_deadline_, std::nullopt);
+  if (is_committing || !(std::exchange(may_be_outranked_, false) || deadline) ||
+      !registry_.is_outranked(job)) {
     return false;
   }
+  const Instant end_time = deadline.value_or(context_.get_now() + JobExecution::kSuspensionTimeout);
+  if (execution_->continue_running_tasks(end_time)) {
+    suspension_deadline_ = end_time;
+    return false;
+  }
+  execution_->record_suspension();
   context_.record_event(job, "job_suspended",
                         context_.has_overdue_listing(job.job_id())
                             ? "other jobs run until the listing of its input ends"

@@ -35,8 +35,8 @@ class Dispatcher {
   void restart_execution();
   // Ends the job's execution, if it has one. The job keeps its finished work.
   void queue_job(const proto::JobRecord& job);
-  // Suspends the running job if a queued one has a higher priority. A job in its commit is
-  // suspended only if it returns to an earlier phase.
+  // Suspends the running job if a queued one has a higher priority, once its tasks that end soon
+  // have ended. A job in its commit is suspended only if it returns to an earlier phase.
   void apply_priorities();
   // Ends the job's execution, if it has one, and then the job.
   void end_job(const proto::JobRecord& job, proto::JobState state,
@@ -82,6 +82,8 @@ class Dispatcher {
   // By job id, the results of maps that arrived while the job was stopped or suspended.
   std::map<std::string, std::vector<proto::MappedSplit>> late_results_;
   bool may_be_outranked_ = true;  // Spares each event a scan of all jobs.
+  // Set while the running job is outranked, and only finishes its running tasks.
+  std::optional<Instant> suspension_deadline_;
   Instant last_tick_time_;
   Instant reconnections_end_time_;  // Until then, sessions close because of a long pause.
 };

@@ -18,6 +18,7 @@ namespace rangesort::scheduler {
 
 struct ScenarioTask {
   proto::Attempt identity;
+  uint64_t version_hash = 0;  // Of a map that pins its input.
   double progress = 0;
 };
 
@@ -44,18 +45,20 @@ struct ScenarioWorker {
   bool was_told_to_exit = false;
 };
 
-// A job in its reduce phase, with `runs_per_worker` runs on each worker.
+// A job in its reduce phase, with `runs_per_worker` runs on each worker. In the phase MAP, it has
+// as many splits, but no run yet.
 class Scenario {
  public:
   static constexpr Duration kNever = std::chrono::hours(24 * 365);
   static constexpr uint64_t kRecordsPerRun = 1'000'000;
 
   explicit Scenario(size_t worker_count, uint32_t runs_per_worker = 2,
-                    uint32_t ranges_per_worker = 1000, size_t workers_per_host = SIZE_MAX)
+                    uint32_t ranges_per_worker = 1000, size_t workers_per_host = SIZE_MAX,
+                    proto::Phase phase = proto::REDUCE)
       : workers(worker_count),
         runs_per_worker_(runs_per_worker),
         job_(create_job(worker_count * runs_per_worker, worker_count * ranges_per_worker)),
-        scheduler_({.epoch_id = "epoch"}, create_state(), kStartUnixMs) {
+        scheduler_({.epoch_id = "epoch"}, create_state(phase), kStartUnixMs) {
     for (size_t index = 0; index < worker_count; ++index) {
       proto::Hello& hello = workers[index].hello;
       hello.set_worker_id(std::to_string(index));
@@ -68,7 +71,7 @@ class Scenario {
       workers[index].heartbeat.set_scratch_free_bytes(job_.input_bytes());
       workers[index].heartbeat.set_fetching_reduce_count(2);
       connect_worker(index);
-      send_inventory(index);
+      if (phase == proto::REDUCE) send_inventory(index);
     }
     run_for(std::chrono::seconds(5));
   }
@@ -112,6 +115,24 @@ class Scenario {
     message.mutable_runs_lost()->set_run_set_id(kRunSetId);
     message.mutable_runs_lost()->add_run_names(run_id);
     for (const ScenarioWorker& worker : workers) send_message(worker, message);
+  }
+
+  // The job "urgent" never gets beyond its preparation.
+  void submit_urgent_job() {
+    proto::InputFile file;
+    file.set_url("/urgent.dat");
+    file.set_size_bytes(kRecordSize);
+    Submission submission{
+        .request = job_.request(), .job_id = "urgent", .inputs = std::vector{file}};
+    submission.request.set_output_url("/urgent");
+    submission.request.set_priority(1);
+    scheduler_.handle_submission(1, std::move(submission));
+  }
+
+  void cancel_job(const std::string& job_id) {
+    proto::ClientRequest request;
+    request.set_cancel_job_id(job_id);
+    scheduler_.handle_request(1, request);
   }
 
   void pause_coordinator(Duration duration) { time_ += duration; }
@@ -195,9 +216,14 @@ class Scenario {
     return job;
   }
 
-  proto::PersistentState create_state() const {
+  proto::PersistentState create_state(proto::Phase phase) const {
     proto::PersistentState state;
-    *state.add_jobs() = job_;
+    proto::JobRecord& job = *state.add_jobs() = job_;
+    job.set_phase(phase);
+    if (phase == proto::MAP) {
+      job.clear_mapped_splits();
+      job.clear_ranges();
+    }
     return state;
   }
 
@@ -224,7 +250,7 @@ class Scenario {
     proto::WorkerMessage message;
     proto::TaskResult& result = *message.mutable_result();
     *result.mutable_attempt() = worker.tasks.at(attempt_id).identity;
-    worker.tasks.erase(attempt_id);
+    const uint64_t version_hash = worker.tasks.extract(attempt_id).mapped().version_hash;
     if (failure) {
       result.mutable_failure()->set_cause(*failure);
       result.mutable_failure()->set_is_timeout(worker.has_scratch_timeouts &&
@@ -233,6 +259,7 @@ class Scenario {
       result.mutable_failure()->set_message(proto::TaskFailure::Cause_Name(*failure));
     } else if (result.attempt().kind() == proto::MAP_TASK) {
       *result.mutable_split() = job_.mapped_splits().at(result.attempt().index());
+      result.mutable_split()->set_version_hash(version_hash);
       *result.add_stored_runs() = create_stored_run(result.attempt().index());
     } else {
       result.mutable_range_file()->set_url(attempt_id);
@@ -289,7 +316,9 @@ class Scenario {
   void deliver_message(ScenarioWorker& worker, const proto::CoordinatorMessage& message) {
     worker.was_told_to_exit |= message.has_exit();
     if (message.has_task()) {
-      worker.tasks[message.task().attempt().attempt_id()] = {message.task().attempt()};
+      const proto::MapTask& map = message.task().map();
+      worker.tasks[message.task().attempt().attempt_id()] = {
+          message.task().attempt(), map.ignores_versions() ? 0 : map.version_hash()};
     } else if (!worker.is_silent && worker.tasks.contains(message.abort_attempt_id())) {
       const proto::TaskKind kind = worker.tasks.at(message.abort_attempt_id()).identity.kind();
       if (kind == proto::MAP_TASK && worker.has_hung_maps) return;
@@ -305,7 +334,8 @@ class Scenario {
         scheduler_.handle_log_durable(append->sequence);
       } else if (const auto* operation = std::get_if<OutputOperation>(&effect)) {
         // The commit never completes, so that a test can inspect a job whose ranges are done.
-        if (operation->kind == OutputOperation::Kind::kPrepare) {
+        if (operation->kind == OutputOperation::Kind::kPrepare &&
+            operation->job.job_id() == "job") {
           scheduler_.handle_output_result("job", {});
         }
       } else if (const auto* send = std::get_if<SendMessage>(&effect)) {

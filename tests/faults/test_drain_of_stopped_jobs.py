@@ -74,6 +74,7 @@ def test_drain_waits_for_a_suspended_job_unless_that_is_cancelled(cluster, is_ca
     wait_until(lambda: old_worker.count_faults("reduce.start") > 0, "a reduce starts")
     cluster.start(1, faults=new_gate.make_rule("reduce.start", 1))
     urgent_id = cluster.submit_job(job.replace(output="urgent", options=("--priority", 1)))
+    cluster.wait_for_events(job_id, "job_suspended")
     drain_worker(cluster, old_worker)
     old_gate.open()
 

@@ -127,6 +127,7 @@ def test_higher_priority_suspends_a_job_which_repeats_only_its_running_tasks(clu
     repeated_count = sum(statuses[1][kind]["attempts"] - statuses[1][kind]["total"]
                          for kind in ("maps", "reduces"))
     assert repeated_count == SLOTS_PER_WORKER
+    assert 0 < statuses[1]["reexecuted_bytes"] < statuses[1]["input_bytes"]
 
 
 def test_removed_sources_are_below_the_remaining_input_urls(cluster):

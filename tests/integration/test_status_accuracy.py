@@ -133,7 +133,7 @@ def test_suspended_job_keeps_its_deadline_warning(cluster, page):
     gate = cluster.create_gate()
     job_id = start_late_job(cluster, api, gate.make_rule("verify.start"))
     submit_small_job(cluster, "urgent", "--priority", 1)
-    assert cluster.get_status(job_id)["state"] == "queued"
+    cluster.wait_for_status(job_id, lambda status: status["state"] == "queued")
     check_early_warning(cluster, api, page, job_id)
 
 
@@ -233,6 +233,7 @@ def test_range_that_ends_after_a_suspension_is_shown_as_completed(cluster, page)
     gated.add_workers(1, faults=verify_gate.make_rule("verify.start"))
     gated.run_to_gate()
     submit_small_job(cluster, "urgent", "--priority", 1)
+    gated.wait_for_events("job_suspended")
     gated.gate.open()
     status = gated.wait_for_status(lambda status: status["reduces"]["completed"] == 2)
     assert status["state"] == "queued"

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 
 #include "scheduler/context.h"
@@ -8,25 +9,32 @@
 namespace rangesort::scheduler {
 
 // Finds a job that loses workers faster than it recomputes their runs. Its tasks keep making
-// progress, but the job does not.
+// progress, but the job rarely does.
 class ChurnDetector {
  public:
-  explicit ChurnDetector(Instant now) : progress_time_(now) {}
+  explicit ChurnDetector(Instant now) : last_advance_time_(now) {}
 
-  // `progress` falls when work is lost. `logged_progress` counts only results that outlast workers.
-  void record_progress(Instant now, double progress, double logged_progress);
+  // `net_progress` falls when runs or attempts are lost. `range_count` ranges are accepted.
+  void record_progress(Instant now, double net_progress, size_t range_count);
   void record_departure(Instant now);
 
   // Returns a blocked_reason, or an empty string.
   std::string describe_churn(Instant now) const;
 
  private:
+  // Departures that are close in time. The totals are those at its start.
+  struct Burst {
+    Instant start_time;
+    Duration advancing_duration;
+    uint64_t departure_count;
+  };
+
   double max_progress_ = 0;
-  double logged_progress_ = 0;
-  Instant progress_time_;  // When one of those last changed. The counts start then.
+  size_t range_count_ = 0;
+  Instant last_advance_time_;  // When one of those last changed.
+  Duration advancing_duration_{};
   uint64_t departure_count_ = 0;
-  uint64_t burst_count_ = 0;
-  Instant burst_start_time_;
+  std::deque<Burst> bursts_;  // The first starts the window that is judged.
 };
 
 }  // namespace rangesort::scheduler

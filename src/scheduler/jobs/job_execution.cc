@@ -5,7 +5,6 @@
 #include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
-#include "scheduler/jobs/status_builder.h"
 
 namespace rangesort::scheduler {
 
@@ -89,14 +88,17 @@ void JobExecution::advance_mapping() {
       if (!try_adopt_attempt(*attempt)) job_.cluster.attempts.abort_attempt(*attempt);
     }
   }
-  if (sampling_) sampling_->advance();
-  if (sampling_ && job.has_partitioning()) {
-    sampling_.reset();
-    if (maps_) maps_->send_cuts();
-  }
+  if (sampling_) advance_sampling();
   if (proto::is_sealed(job) && !reduces_ && job_.context.is_durable(seal_sequence_)) {
     reduces_.emplace(job_);
   }
+}
+
+void JobExecution::advance_sampling() {
+  sampling_->advance();
+  if (!job_.job.has_partitioning()) return;
+  sampling_.reset();
+  if (maps_) maps_->send_cuts();
 }
 
 // Some writers change a file without its version: see docs/storage.md. A map that has failed on its
@@ -173,7 +175,10 @@ void JobExecution::assign_tasks() {
 }
 
 void JobExecution::handle_tick() {
-  job_.statistics.record_progress(compute_progress());
+  StageProgress stages = compute_stage_progress();
+  const double progress = compute_job_progress(job_.job, stages);
+  stages.mapped_fraction = maps_ ? maps_->compute_net_progress() : 0;
+  job_.statistics.record_progress(progress, compute_job_progress(job_.job, stages));
   if (!is_interrupted()) planning_.check_worker_memory();
   if (is_interrupted()) return;
   job_.budget.handle_tick();
@@ -188,6 +193,36 @@ void JobExecution::handle_tick() {
 
 void JobExecution::restart_timeouts() {
   for (TaskSet* tasks : list_task_sets()) tasks->get_stragglers().restart_clock();
+}
+
+bool JobExecution::continue_running_tasks(Instant deadline) {
+  const Instant now = job_.context.get_now();
+  if (now >= deadline || !maps_ || is_interrupted()) return false;
+  // A map needs the cuts, and a reduce every run.
+  if (sampling_) {
+    if (!sampling_->allows_maps() || sampling_->find_tasks()->has_queued_tasks()) return false;
+    advance_sampling();
+  }
+  maps_->update_needs();
+  const auto may_end_in_time = [&](const auto& task) {
+    const Attempt& attempt = *task.second.front();
+    const Duration age = now - attempt.start_time;
+    const double fraction = attempt.progress.fraction;
+    // The progress of a short task has few steps, so it gives no estimate.
+    return age < kSuspensionTimeout || age * (1 - fraction) <= (deadline - now) * fraction;
+  };
+  return std::ranges::any_of(maps_->get_tasks().get_running_attempts(), may_end_in_time) ||
+         (reduces_ && !maps_->is_delaying_reducers() &&
+          std::ranges::any_of(reduces_->get_tasks().get_running_attempts(), may_end_in_time));
+}
+
+void JobExecution::record_suspension() {
+  if (!maps_) return;
+  for (const auto& [index, attempts] : maps_->get_tasks().get_running_attempts())
+    job_.statistics.record_discarded_task(*attempts.front(), maps_->get_task_bytes(index));
+  if (!reduces_) return;
+  for (const auto& [index, attempts] : reduces_->get_tasks().get_running_attempts())
+    job_.statistics.record_discarded_task(*attempts.front(), reduces_->get_range_bytes(index));
 }
 
 std::vector<Stage*> JobExecution::list_stages() {
@@ -304,7 +339,7 @@ bool JobExecution::needs_worker(const Worker& worker) const {
          });
 }
 
-double JobExecution::compute_progress() {
+StageProgress JobExecution::compute_stage_progress() {
   StageProgress stages;
   if (maps_) stages.mapped_fraction = maps_->compute_progress();
   if (second_read_) stages.reread_fraction = second_read_->compute_progress();
@@ -312,12 +347,12 @@ double JobExecution::compute_progress() {
   if (pending_seal_) stages.rebalanced_fraction = rebalancing_ ? rebalancing_->get_progress() : 1;
   if (reduces_) stages.running_reduce_count = reduces_->get_tasks().sum_progress();
   stages.verified_range_count = commit_.count_verified_ranges();
-  return compute_job_progress(job_.job, stages);
+  return stages;
 }
 
 void JobExecution::fill_status(proto::JobStatus& status) {
-  job_.statistics.fill_status(compute_progress(), describe_blocked_job(job_, list_task_sets()),
-                              status);
+  job_.statistics.fill_status(compute_job_progress(job_.job, compute_stage_progress()),
+                              describe_blocked_job(job_, list_task_sets()), status);
 }
 
 void JobExecution::fill_worker_status(const Worker& worker, proto::WorkerStatus& status) {

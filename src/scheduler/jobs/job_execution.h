@@ -12,6 +12,7 @@
 #include "scheduler/jobs/rebalance_stage.h"
 #include "scheduler/jobs/reduce_stage.h"
 #include "scheduler/jobs/sample_stage.h"
+#include "scheduler/jobs/status_builder.h"
 #include "scheduler/jobs/text_part_proof.h"
 
 namespace rangesort::scheduler {
@@ -21,6 +22,9 @@ namespace rangesort::scheduler {
 // suspended, or its input or plan changes.
 class JobExecution {
  public:
+  // How long an outranked job may finish its running tasks. See journal/priorities.md.
+  static constexpr Duration kSuspensionTimeout = std::chrono::seconds(10);
+
   // The maps of an earlier execution or epoch, which wait for this execution's map stage.
   struct InheritedMaps {
     AttemptTable::AttemptList attempts;  // They continue if still needed.
@@ -52,6 +56,12 @@ class JobExecution {
   // Call after a pause of the coordinator, which counts against no attempt.
   void restart_timeouts();
 
+  // Replaces advance_stages while the job is outranked, and starts no task. Returns whether a
+  // running map or reduce may end by `deadline`.
+  bool continue_running_tasks(Instant deadline);
+  // Call before a suspension aborts the running maps and reduces. They count as repeated.
+  void record_suspension();
+
   // Returns false if the job has no use for an attempt from an earlier session or execution.
   bool try_adopt_attempt(Attempt& attempt);
   void handle_worker_joined(Worker& worker, bool has_results);
@@ -77,13 +87,14 @@ class JobExecution {
  private:
   bool is_interrupted() const { return job_.error || job_.needs_restart; }
   void advance_mapping();
+  void advance_sampling();
   bool try_finish_second_read();
   void advance_sealing();
   void assign_tasks();
   std::vector<Stage*> list_stages();
   Stage* find_stage(proto::TaskKind kind);
   std::vector<TaskSet*> list_task_sets();
-  double compute_progress();
+  StageProgress compute_stage_progress();
 
   ExecutionContext job_;
   OutputCommit commit_;

@@ -125,14 +125,20 @@ void JobStatistics::record_end(const Attempt& attempt, const proto::TaskResult* 
   }
 }
 
+void JobStatistics::record_discarded_task(const Attempt& attempt, uint64_t size_bytes) {
+  if (attempt.repeated_bytes > 0) return;  // record_end counts it.
+  counters_.set_reexecuted_bytes(counters_.reexecuted_bytes() + size_bytes);
+  has_changed_ = true;
+}
+
 void JobStatistics::record_lost_worker() {
   counters_.set_lost_worker_count(counters_.lost_worker_count() + 1);
   has_changed_ = true;
 }
 
-void JobStatistics::record_progress(double progress) {
+void JobStatistics::record_progress(double progress, double net_progress) {
   progress_ = progress;
-  churn_.record_progress(context_.get_now(), progress, compute_job_progress(job_));
+  churn_.record_progress(context_.get_now(), net_progress, job_.accepted_files_size());
   if (context_.get_now() < next_sample_time_) return;
   estimator_.add_sample(context_.get_now(), progress);
   if (const std::optional<Duration> total_time = estimator_.estimate_duration(1)) {

@@ -25,12 +25,14 @@ class JobStatistics {
   void record_adoption(Attempt& attempt);
   // `result` is null if the session ended.
   void record_end(const Attempt& attempt, const proto::TaskResult* result);
+  // The task of `attempt` will run again in a later execution, which cannot know that it repeats.
+  void record_discarded_task(const Attempt& attempt, uint64_t size_bytes);
   void record_lost_worker();
   // For each session that ends, also by a drain.
   void record_departure() { churn_.record_departure(context_.get_now()); }
   std::string describe_churn() const { return churn_.describe_churn(context_.get_now()); }
-  // Call at each tick.
-  void record_progress(double progress);
+  // Call at each tick. `net_progress` does not count the maps whose runs are lost.
+  void record_progress(double progress, double net_progress);
   // Call when the progress may include work that was done earlier, as after a takeover. The last
   // estimate applies until there is a new one.
   void restart_estimate() { estimator_ = {}; }

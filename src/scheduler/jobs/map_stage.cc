@@ -663,6 +663,14 @@ double MapStage::compute_progress() const {
          std::max<uint64_t>(job_.job.input_bytes(), 1);
 }
 
+double MapStage::compute_net_progress() const {
+  const double remaining_count =
+      static_cast<double>(tasks_.get_required_count()) - tasks_.sum_progress([&](uint32_t index) {
+        return tasks_.get_need(index) == Need::kRequired ? 1 : 0;
+      });
+  return 1 - remaining_count / std::max<uint32_t>(catalog_.get_split_count(), 1);
+}
+
 void MapStage::update_need(uint32_t index, bool may_divide) {
   for (const auto& [name, stored_bytes] : catalog_.get_entry(index).stored_bytes_by_run) {
     storage_.update_run(name);

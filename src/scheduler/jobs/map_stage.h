@@ -48,8 +48,11 @@ class MapStage final : public Stage {
   }
   // Whether every split has a result or an input failure.
   bool has_read_all_splits() const;
+  uint64_t get_task_bytes(uint32_t task_index) const;
   // Returns the share of the input's bytes that have been mapped.
   double compute_progress() const;
+  // Returns the share of the maps that need not run, or run again.
+  double compute_net_progress() const;
 
   // Gives `failure` to the maps of a divided file that have no result, so that none of them runs.
   void fail_file(uint32_t file_index, const proto::TaskFailure& failure);
@@ -104,7 +107,6 @@ class MapStage final : public Stage {
   const RunCatalog::Entry& get_entry(uint32_t task_index) const {
     return catalog_.get_entry(get_split_index(task_index));
   }
-  uint64_t get_task_bytes(uint32_t task_index) const;
   const std::vector<RunName>& get_missing_names(uint32_t task_index) const;
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;

@@ -19,6 +19,7 @@ class ReduceStage final : public Stage {
   TaskSet& get_tasks() { return tasks_; }
   TaskSet* find_tasks() override { return &tasks_; }
   std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
+  uint64_t get_range_bytes(uint32_t range_index) const;
   void handle_range_accepted(uint32_t range_index);
   // Call when the range's accepted file has been revoked.
   void rerun_range(uint32_t range_index);
@@ -31,7 +32,6 @@ class ReduceStage final : public Stage {
  private:
   TaskSet::Policy create_policy();
   void add_external_input(proto::ReduceTask& task) const;
-  uint64_t get_range_bytes(uint32_t range_index) const;
 
   ExecutionContext& job_;
   TaskSet tasks_;
