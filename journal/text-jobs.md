@@ -97,7 +97,5 @@ Lines have gained nothing that the first table can show. Their profile is flat: 
 
 ## Not built
 
-- `--unique` and `--duplicate-records`. Their proof needs a sum over each value's hash in maps and reducers, for both
-  record formats, and `verify`, merges and datasets must account for dropped records.
 - A lost run of text costs its whole split, since text maps report no run starts.
 - The simulator has no model of text. `tests/faults/test_text_faults.py` covers the faults with real processes.

@@ -52,6 +52,10 @@ class Manifest:
     input_urls: tuple[str, ...] = ()
     format: str = "fixed"  # Or lines, csv, tsv or jsonl.
     rejected_record_count: int = 0
+    unique: str = ""  # These three are the job's options of the same names.
+    keep: str = "first"
+    duplicate_records: str = "keep"
+    dropped_record_count: int = 0
 
     @property
     def is_compressed(self) -> bool:
@@ -63,6 +67,7 @@ def convert_manifest(document: dict[str, Any]) -> Manifest:
     def decode_texts(name: str) -> tuple[str, ...]:
         return tuple(map(decode_text, document[name]))
 
+    deduplication = document.get("deduplication", {})
     return Manifest(
         document["job_id"], document.get("record_size", 0), decode_text(document["key"]),
         document["stable"], document["record_count"], int(document["checksum"], 16),
@@ -79,7 +84,11 @@ def convert_manifest(document: dict[str, Any]) -> Manifest:
                              for entry in document["checksum_files"]),
         compression=document.get("compression", "none"), input_urls=decode_texts("input_urls"),
         format=document.get("format", {}).get("name", "fixed"),
-        rejected_record_count=document.get("rejected", {}).get("record_count", 0))
+        rejected_record_count=document.get("rejected", {}).get("record_count", 0),
+        unique=decode_text(deduplication.get("unique", "")),
+        keep="last" if deduplication.get("keep_last") else "first",
+        duplicate_records="skip" if deduplication else "keep",
+        dropped_record_count=deduplication.get("dropped_record_count", 0))
 
 
 def decode_text(value: str | dict[str, str]) -> str:

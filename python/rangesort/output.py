@@ -79,20 +79,31 @@ class SortedOutput:
 
     With `since`, the reads return only the records that were inserted or deleted after that
     version. They then take `changes`, "insert" or "delete", or return the column `_change`.
+
+    `unique`, `keep` and `duplicate_records` drop duplicates among the records that a read selects.
+    `unique` is in the syntax of `--unique`, or a sequence of its fields.
     """
 
     def __init__(self, url: Url, *more_urls: Url, duplicate_files: str = "refuse",
                  partition: str | None = None, as_of: Version | None = None,
                  since: Version | None = None, shard_version: Version | None = None,
-                 strict: bool = False, memory: int | str | None = None) -> None:
+                 strict: bool = False, memory: int | str | None = None,
+                 unique: str | Sequence[str] | None = None, keep: str | None = None,
+                 duplicate_records: str | None = None) -> None:
         if duplicate_files not in ("refuse", "keep"):
             raise ValueError(f'duplicate_files={duplicate_files!r} is not "refuse" or "keep"')
-        events = _list_outputs(_format_options(duplicate_files=duplicate_files, memory=memory,
-                                               partition=partition, as_of=as_of, since=since),
-                               [url, *more_urls], strict)
+        if unique is not None and not isinstance(unique, str):
+            unique = ",".join(unique)
+        if unique == "":
+            raise ValueError("unique names no field")
+        read_options = _format_options(memory=memory, unique=unique, keep=keep,
+                                       duplicate_records=duplicate_records)
+        events = _list_outputs(
+            read_options + _format_options(duplicate_files=duplicate_files, partition=partition,
+                                           as_of=as_of, since=since), [url, *more_urls], strict)
         self._pinned_urls = [decode_text(output["pinned_url"]) for output in events["outputs"]]
         self.since: int | None = events.get("since_version")
-        self._options = _format_options(memory=memory, since=self.since)
+        self._options = read_options + _format_options(since=self.since)
         # Pinned URLs do not name the outputs of another version.
         self._shard_arguments = None if shard_version is None else (
             _format_options(partition=partition, as_of=events["version"],

@@ -125,6 +125,7 @@ void print_verify_json(const tools::VerifyOptions& options, const tools::VerifyR
                                 ? nlohmann::ordered_json()
                                 : nlohmann::ordered_json(sort::format_crc_sum(report.crc_sum))},
        {"rejected_record_count", report.rejected_count},
+       {"dropped_record_count", report.dropped ? report.dropped->record_count : 0},
        {"input_file_count", get_input_value(report.input_file_count)},
        {"input_absent_file_count", get_input_value(report.absent_file_count)},
        {"input_record_count", get_input_value(report.input_record_count)},
@@ -133,9 +134,12 @@ void print_verify_json(const tools::VerifyOptions& options, const tools::VerifyR
 }
 
 void print_verify_table(const tools::VerifyOptions& options, const tools::VerifyReport& report) {
-  console::print_output_line(fmt::format("verified {}: sorted, with the records of its {}",
-                                         options.output_url,
-                                         options.is_output_only ? "manifest" : "input"));
+  console::print_output_line(
+      fmt::format("verified {}: sorted, with the records of its {}", options.output_url,
+                  options.is_output_only ? "manifest" : "input") +
+      (report.dropped && !options.is_output_only
+           ? fmt::format(" except dropped_record_count={}", report.dropped->record_count)
+           : ""));
   console::print_table(
       {{"  records", fmt::format("{} ({})", report.record_count, format_size(report.size_bytes))},
        {"  ranges", fmt::format("{}, largest {:.3f} times the mean", report.range_count,

@@ -62,6 +62,7 @@ ServerOptionHandles declare_server(OptionSet& set, coordinator::CoordinatorOptio
 
 void declare_sort(OptionSet& set, CommandOptions& options) {
   declare_job(set, options);
+  declare_deduplication(set, options);
   set.add_flag("--restart", "Discard an unfinished sort to --output instead of resuming it",
                options.restart);
   declare_forgotten_mounts(set, options.coordinator);
@@ -148,6 +149,7 @@ void declare_cluster(OptionSet& set, CommandOptions& options) {
 
 void declare_submit(OptionSet& set, CommandOptions& options) {
   declare_job(set, options);
+  declare_deduplication(set, options);
   set.add_flag("--prepare", "Sort the present files into runs, and publish nothing",
                options.job.prepare);
   set.add_value({"--priority", "N", "A higher one suspends the running job (default 0)"},

@@ -20,6 +20,13 @@ Result<std::optional<uint64_t>> parse_expected_count(std::string_view text) {
   return std::optional(record_count);
 }
 
+Result<bool> parse_choice(std::string_view false_name, std::string_view true_name,
+                          std::string_view text) {
+  if (text == false_name || text == true_name) return text == true_name;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not {} or {}", text, false_name,
+                    true_name);
+}
+
 Result<std::string> validate_address_list(const std::string& text) {
   RS_RETURN_IF_ERROR(net::parse_address_list(text).status());
   return text;
@@ -95,6 +102,20 @@ void declare_range_count(OptionSet& set, CommandOptions& options) {
   set.add_size({"--range-size", "SIZE", "Target size of an output file, before compression"},
                options.job.range_size_bytes, 1)
       ->excludes(ranges);
+}
+
+std::vector<CLI::Option*> declare_deduplication(OptionSet& set, CommandOptions& options) {
+  client::DeduplicationOptions& deduplication = options.job.deduplication;
+  return {
+      set.add_literal_string(
+          {"--unique", "FIELD,...", "One record for each value of these leading key fields"},
+          deduplication.unique_fields),
+      set.add_value(
+          {"--keep", "first|last", "With --unique: which one, in key order (default first)"},
+          deduplication.keeps_last, std::bind_front(parse_choice, "first", "last")),
+      set.add_value(
+          {"--duplicate-records", "keep|skip", "skip: only the first of byte-identical records"},
+          deduplication.skips_identical_records, std::bind_front(parse_choice, "keep", "skip"))};
 }
 
 void declare_job(OptionSet& set, CommandOptions& options) {

@@ -19,6 +19,8 @@ CLI::Option* declare_coordinator_addresses(
 void declare_client(OptionSet& set, CommandOptions& options);
 void declare_timeout(OptionSet& set, CommandOptions& options);
 void declare_connection_config(OptionSet& set, CommandOptions& options);
+// Returns the options that it has declared.
+std::vector<CLI::Option*> declare_deduplication(OptionSet& set, CommandOptions& options);
 void declare_job(OptionSet& set, CommandOptions& options);
 void declare_range_count(OptionSet& set, CommandOptions& options);  // --ranges and --range-size.
 // Returns --scratch.

@@ -235,6 +235,19 @@ Result<std::vector<sort::KeyField>> describe_fields(const output::OutputReader& 
   return columns;
 }
 
+Result<std::optional<output::DuplicateRule>> parse_duplicate_rule(
+    const output::OutputReader& reader, const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const auto deduplication,
+                      client::make_deduplication(options.job.deduplication));
+  if (!deduplication) return std::nullopt;
+  if (options.read.since_version) {
+    return absl::InvalidArgumentError(
+        "--since excludes --unique and --duplicate-records skip, because a change may duplicate a "
+        "record that has not changed");
+  }
+  return output::DuplicateRule::parse(*deduplication, reader.get_format());
+}
+
 // With `feed`, `reader` only describes its changes.
 Status print_records(const client::OutputUrls& urls, const output::OutputReader& reader,
                      const client::ChangeFeed* feed, const CommandOptions& options,
@@ -242,6 +255,7 @@ Status print_records(const client::OutputUrls& urls, const output::OutputReader&
   const ReadOptions& read = options.read;
   const output::OutputFormat& format = reader.get_format();
   RS_ASSIGN_OR_RETURN(const std::vector<sort::KeyField> columns, describe_fields(reader, options));
+  RS_ASSIGN_OR_RETURN(const auto duplicate_rule, parse_duplicate_rule(reader, options));
   output::RecordSelection selection = read.selection;
   if (read.pads_hex) selection.hex_padding = sort::HexPadding::kNulOrSpace;
   std::optional<output::KeyList> key_list;
@@ -255,7 +269,7 @@ Status print_records(const client::OutputUrls& urls, const output::OutputReader&
   RS_RETURN_IF_ERROR(inject_fault("read.before_records"));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   has_json_error = options.client.json;
-  const RecordPrinter printer(read, reader, feed, selection);
+  const RecordPrinter printer(read, reader, feed, selection, duplicate_rule);
   if (options.client.json) return printer.print_json(urls);
   return urls.explain_error(read.row_format && !format.is_text()
                                 ? printer.print_rows(*read.row_format, columns)
@@ -303,6 +317,7 @@ Status read_outputs(const CommandOptions& options, bool& has_json_error) {
   RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options, changes));
   if (!read.lists_outputs) return print_records(urls, reader, changes, options, has_json_error);
   RS_RETURN_IF_ERROR(describe_fields(reader, options).status());
+  RS_RETURN_IF_ERROR(parse_duplicate_rule(reader, options).status());
   return print_pinned_urls(urls, &reader, options);
 }
 

@@ -146,6 +146,7 @@ void declare_read(OptionSet& set, CommandOptions& options) {
   set.add_value({"--duplicate-files", "refuse|keep",
                  "For two outputs with the same records (default refuse)"},
                 options.job.duplicate_files, parse_read_duplicate_policy);
+  declare_deduplication(set, options);
   declare_json(set, options);
   set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw: records unchanged)"},
                 options.read.row_format, parse_row_format);

@@ -6,6 +6,7 @@
 
 #include "monitoring/status_json.h"
 #include "output/columns.h"
+#include "output/deduplicated_read.h"
 #include "output/json_document.h"
 #include "output/record_visitor.h"
 #include "output/row_writer.h"
@@ -39,10 +40,19 @@ Result<ChangeEncoding> RecordPrinter::choose_raw_encoding() const {
       "jsonl, or --changes insert or delete");
 }
 
+Status RecordPrinter::read_records(const output::RecordConsumer& consume) const {
+  const auto read_selection = [&](const output::RecordConsumer& consume_selected) {
+    return reader_.read_records(selection_, consume_selected);
+  };
+  if (!duplicate_rule_) return read_selection(consume);
+  return output::read_deduplicated_records(*duplicate_rule_, reader_.get_format(), read_selection,
+                                           consume);
+}
+
 Status RecordPrinter::read_chunks(ChangeEncoding encoding,
                                   const output::RecordConsumer& consume) const {
   return feed_ == nullptr
-             ? reader_.read_records(selection_, consume)
+             ? read_records(consume)
              : feed_->read_changes(selection_, options_.change_kind, encoding, consume);
 }
 
@@ -108,7 +118,7 @@ Status RecordPrinter::print_json(const client::OutputUrls& urls) const {
   };
   RS_RETURN_IF_ERROR(console::write_output(R"({"records":[)"));
   Status status = urls.explain_error(
-      feed_ == nullptr ? reader_.read_records(selection_, print_chunk)
+      feed_ == nullptr ? read_records(print_chunk)
                        : feed_->visit_changes(selection_, options_.change_kind, print_change));
   const Json error = status.ok() ? Json() : console::convert_error_to_json(status);
   RS_RETURN_IF_ERROR(console::write_output(fmt::format(

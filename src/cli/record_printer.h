@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "cli/commands.h"
 #include "client/change_feed.h"
+#include "output/duplicate_rule.h"
 
 namespace rangesort::cli {
 
@@ -14,8 +15,13 @@ class RecordPrinter {
  public:
   // With `feed`, prints its changes, and `reader` is only their description.
   RecordPrinter(const ReadOptions& options, const output::OutputReader& reader,
-                const client::ChangeFeed* feed, const output::RecordSelection& selection)
-      : options_(options), reader_(reader), feed_(feed), selection_(selection) {}
+                const client::ChangeFeed* feed, const output::RecordSelection& selection,
+                const std::optional<output::DuplicateRule>& duplicate_rule)
+      : options_(options),
+        reader_(reader),
+        feed_(feed),
+        selection_(selection),
+        duplicate_rule_(duplicate_rule) {}
 
   Status print_raw_records() const;
   // Requires: the records have a fixed width.
@@ -25,12 +31,14 @@ class RecordPrinter {
 
  private:
   Result<output::ChangeEncoding> choose_raw_encoding() const;
+  Status read_records(const output::RecordConsumer& consume) const;
   Status read_chunks(output::ChangeEncoding encoding, const output::RecordConsumer& consume) const;
 
   const ReadOptions& options_;
   const output::OutputReader& reader_;
   const client::ChangeFeed* const feed_;
   const output::RecordSelection& selection_;
+  const std::optional<output::DuplicateRule>& duplicate_rule_;  // Not with a feed.
 };
 
 }  // namespace rangesort::cli

@@ -12,6 +12,7 @@
 #include "cli/common_options.h"
 #include "cli/dataset_commands.h"
 #include "monitoring/status_json.h"
+#include "output/duplicate_rule.h"
 #include "proto/output_file.h"
 #include "sync/compaction.h"
 #include "sync/dataset_export.h"
@@ -69,6 +70,8 @@ void declare_local_cluster(OptionSet& set, CommandOptions& options) {
 void declare_sync_policies(OptionSet& set, CommandOptions& options) {
   sync::SyncOptions& sync = options.sync;
   declare_job(set, options);
+  // Hidden, and only declared so that make_sync_options can say why they are refused.
+  for (CLI::Option* const option : declare_deduplication(set, options)) option->group("");
   declare_change_policy(set, options);
   set.add_strings({"--end-exclusion", "GLOB", "Remove a recorded --exclude"},
                   sync.ended_exclusions);
@@ -88,6 +91,8 @@ Result<sync::SyncOptions> make_sync_options(const CommandOptions& options) {
   sync::SyncOptions sync = options.sync;
   sync.job = options.job;
   sync.is_dry_run = options.dry_run;
+  RS_ASSIGN_OR_RETURN(const auto deduplication, client::make_deduplication(sync.job.deduplication));
+  if (deduplication) return output::make_dataset_deduplication_error();
   if (sync.job.input_urls.empty() && sync.job.input_list_file.empty()) {
     return absl::InvalidArgumentError("--input or --input-list is required");
   }
@@ -393,10 +398,13 @@ void declare_export(OptionSet& set, CommandOptions& options) {
       ->required();
   declare_version(set, options);
   set.add_flag("--strict", "Refuse partitions that lack files", options.dataset.is_strict);
+  declare_deduplication(set, options);
   declare_merge(set, options);
 }
 
 Result<ExitStatus> run_export(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const auto deduplication,
+                      client::make_deduplication(options.job.deduplication));
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(const sync::ExportResult result,
                       sync::export_partitions({.root_url = options.dataset.root_url,
@@ -404,7 +412,8 @@ Result<ExitStatus> run_export(const CommandOptions& options) {
                                                .version = options.dataset.version,
                                                .output_url = options.job.output_url,
                                                .is_strict = options.dataset.is_strict,
-                                               .merge = make_merge_options(options)},
+                                               .merge = make_merge_options(options),
+                                               .deduplication = deduplication},
                                               make_cluster_options(options), stop));
   if (options.client.json) {
     nlohmann::ordered_json object = result.job;

@@ -9,6 +9,7 @@
 #include "client/input_paths.h"
 #include "input/directory_reader.h"
 #include "output/columns.h"
+#include "output/duplicate_rule.h"
 #include "output/input_list.h"
 #include "sort/record_layout.h"
 #include "storage/url.h"
@@ -133,6 +134,19 @@ Result<std::string> parse_format_name(const std::string& name) {
                     name);
 }
 
+Result<std::optional<proto::Deduplication>> make_deduplication(
+    const DeduplicationOptions& options) {
+  if (options.unique_fields.empty()) {
+    if (options.keeps_last) return absl::InvalidArgumentError("--keep needs --unique");
+    if (!options.skips_identical_records) return std::nullopt;
+  }
+  proto::Deduplication deduplication;
+  deduplication.set_unique_fields(options.unique_fields);
+  deduplication.set_keeps_last(options.keeps_last.value_or(false));
+  deduplication.set_skips_identical_records(options.skips_identical_records);
+  return deduplication;
+}
+
 Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
   // /dev/null overrides the list of a configuration file.
@@ -151,6 +165,10 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   proto::JobRequest request;
   RS_RETURN_IF_ERROR(has_fixed_width(options) ? set_fixed_format(options, request)
                                               : set_text_format(options, request));
+  RS_ASSIGN_OR_RETURN(const auto deduplication, make_deduplication(options.deduplication));
+  if (deduplication) *request.mutable_deduplication() = *deduplication;
+  // The coordinator resolves the format of text.
+  if (!request.has_text_format()) RS_RETURN_IF_ERROR(output::normalize_deduplication(request));
   RS_ASSIGN_OR_RETURN(InputPaths paths, InputPaths::create(options.exclude_patterns));
   for (const std::string& url : options.input_urls) {
     RS_RETURN_IF_ERROR(add_input_url("--input", url, paths, request));

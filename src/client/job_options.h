@@ -15,6 +15,16 @@ namespace rangesort::client {
 // Each reader of a compressed file buffers this much outside --memory.
 inline constexpr uint64_t kMaxTrailerBytes = uint64_t{1} << 20;
 
+// --unique, --keep and --duplicate-records.
+struct DeduplicationOptions {
+  std::string unique_fields;
+  std::optional<bool> keeps_last;
+  bool skips_identical_records = false;
+};
+
+// Returns nothing if every record remains, and kInvalidArgument for --keep without --unique.
+Result<std::optional<proto::Deduplication>> make_deduplication(const DeduplicationOptions& options);
+
 struct JobOptions {
   std::vector<std::string> input_urls;
   std::string input_list_file;
@@ -38,6 +48,7 @@ struct JobOptions {
   std::string null_text;
   uint64_t max_bad_record_count = 0;
   bool stable = false;
+  DeduplicationOptions deduplication;
   proto::Compression compression = proto::COMPRESSION_NONE;
   uint32_t range_count = 0;
   uint64_t range_size_bytes = 0;

@@ -64,6 +64,9 @@ std::string format_stored_sizes(const proto::JobStatus& job) {
       job.stored_output_bytes() != job.input_bytes()) {
     parts.push_back("output " + format_size(job.stored_output_bytes()));
   }
+  if (job.has_dropped_record_count()) {
+    parts.push_back(fmt::format("duplicates dropped {}", job.dropped_record_count()));
+  }
   return absl::StrJoin(parts, ", ");
 }
 

@@ -21,6 +21,7 @@
 #include "input/text_reader.h"
 #include "input/uncovered_directories.h"
 #include "output/columns.h"
+#include "output/duplicate_rule.h"
 #include "output/output_files.h"
 #include "output/publication.h"
 #include "partition/mapped_input.h"
@@ -62,6 +63,30 @@ void inherit_columns(const std::set<std::string>& columns, const sort::RecordFor
       "the columns of the earlier outputs differ or do not fit the key; choose with --columns");
 }
 
+// --duplicate-files skip leaves out the source files of earlier outputs. That loses the records
+// that such an output has dropped, unless this job would drop them too.
+Status check_skipped_sources(const proto::JobRequest& request,
+                             std::span<const proto::InputFile> files) {
+  if (request.input_options().duplicate_files() != proto::DUPLICATES_SKIP) return {};
+  std::set<std::string> output_urls;
+  for (const proto::InputFile& file : files) output_urls.insert(file.sorted_output_url());
+  output_urls.erase("");
+  for (const std::string& url : output_urls) {
+    RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url));
+    const output::DroppedRecords dropped = manifest.get_dropped();
+    if (dropped.record_count == 0 ||
+        (manifest.key == request.key() && manifest.has_deduplication(request.deduplication()))) {
+      continue;
+    }
+    return make_path_error(StatusCode::kInvalidArgument, url,
+                           "output={} lacks dropped_record_count={} of its source files, so "
+                           "--duplicate-files skip needs its --key, --unique, --keep and "
+                           "--duplicate-records",
+                           url, dropped.record_count);
+  }
+  return {};
+}
+
 Status inspect_input(const sort::RecordFormat& format, const proto::JobRequest& known_request,
                      scheduler::Submission& submission, const std::stop_token& stop_token) {
   Result<input::InputListing> listing = input::inspect_inputs(
@@ -81,6 +106,8 @@ Status inspect_input(const sort::RecordFormat& format, const proto::JobRequest& 
     return absl::InvalidArgumentError(
         "compression=columns needs records of fixed width; use --compression zstd for text");
   }
+  RS_RETURN_IF_ERROR(output::normalize_deduplication(submission.request));
+  listing->refusal.Update(check_skipped_sources(submission.request, listing->files));
   submission.notices = std::move(listing->notices);
   inherit_columns(listing->columns, format, submission);
   submission.provenance = std::move(listing->provenance);
@@ -285,6 +312,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     submission.request.set_key(format.get_layout().format_specification());
     RS_ASSIGN_OR_RETURN(*submission.request.mutable_columns(),
                         output::normalize_columns(request.columns(), format.get_layout()));
+    RS_RETURN_IF_ERROR(output::normalize_deduplication(submission.request));
   }
   // A client without the mount cannot resolve symbolic links, and an output must have one name.
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),

@@ -71,6 +71,17 @@ proto::SourceRow make_row(const proto::SourceFile& file, const StandaloneOutput&
   return row;
 }
 
+// A merge inherits the sources of its inputs, also of those that have dropped duplicates.
+Status check_whole_sources(const StandaloneOutput& output, const proto::SourceTable& table) {
+  uint64_t record_count = 0;
+  for (const proto::SourceRow& row : table.rows()) record_count += row.record_count();
+  if (!output.is_merge || record_count <= output.manifest.record_count) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "output={} has record_count={}, and its source files have record_count={}, but "
+                    "a dataset holds only whole files",
+                    output.url, output.manifest.record_count, record_count);
+}
+
 class AdoptionBuilder {
  public:
   AdoptionBuilder(const std::string& root_url, const proto::DatasetSnapshot& head,
@@ -211,6 +222,7 @@ class AdoptionBuilder {
       *pending.mutable_file() = *facts.file;
       *pending.mutable_related_source() = source->id;
     }
+    RS_RETURN_IF_ERROR(check_whole_sources(output, table));
     RS_RETURN_IF_ERROR(write_table(output, std::move(table), partition));
     proto::DatasetOutput& entry = *partition.add_outputs();
     entry.set_path(output.url.substr(storage::join_url(root_url_, "").size()));

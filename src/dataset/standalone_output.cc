@@ -179,6 +179,12 @@ Result<StandaloneOutput> read_standalone_output(const std::string& url, output::
         "output={} has rejected_record_count={}, but a dataset holds only whole files", url,
         manifest.rejected.record_count);
   }
+  if (manifest.dropped) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} was sorted with --unique or --duplicate-records skip, but a "
+                      "dataset holds only whole files",
+                      url);
+  }
   StandaloneOutput output{.url = url, .manifest = std::move(manifest)};
   // A pattern does not apply to the directories above the input.
   const proto::JobRequest request =

@@ -94,6 +94,9 @@ void to_json(Json& json, const JobStatus& status) {
     json["record_count"] = status.record_count();
     json["rejected_record_count"] = status.rejected_record_count();
   }
+  if (status.has_dropped_record_count()) {
+    json["dropped_record_count"] = status.dropped_record_count();
+  }
 }
 
 void to_json(Json& json, const WorkerStatus& status) {

@@ -457,7 +457,7 @@ Result<InputList> read_input_list(storage::Storage& storage, const std::string& 
                                   const Manifest& manifest, const FileConsumer& consume_file) {
   const std::string url = storage::join_url(output_url, manifest.input_list_path);
   RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxListDocumentBytes));
-  uint64_t checksum = -manifest.retracted_input.checksum;
+  uint64_t checksum = -manifest.retracted_input.checksum - manifest.get_dropped().checksum;
   bool has_all_digests = true;
   Result<InputList> list = parse_input_list(content, [&](proto::InputFile file) {
     checksum += file.digest().checksum();

@@ -10,6 +10,7 @@
 #include "output/block_checksums.h"
 #include "output/block_index.h"
 #include "output/columns.h"
+#include "output/duplicate_rule.h"
 #include "output/json_document.h"
 #include "output/source_column.h"
 #include "proto/output_file.h"
@@ -86,6 +87,23 @@ Status validate_rejected_records(const RejectedRecords& rejected) {
   return make_data_loss_error("rejected.record_count must be positive");
 }
 
+Status validate_deduplication(const Manifest& manifest) {
+  if (!manifest.dropped) return absl::OkStatus();
+  const auto rule =
+      DuplicateRule::parse(manifest.dropped->get_options(), make_record_format(manifest));
+  if (!rule.ok()) return make_data_loss_error("deduplication: {}", get_message(rule.status()));
+  for (size_t index = 1; index < manifest.ranges.size(); ++index) {
+    if (rule->is_same_group(manifest.ranges[index - 1].last_key,
+                            manifest.ranges[index].first_key)) {
+      return make_data_loss_error(
+          "range {}: first_key continues the previous range, which "
+          "contradicts deduplication",
+          manifest.ranges[index].path);
+    }
+  }
+  return absl::OkStatus();
+}
+
 Status validate_checksum_files(const Manifest& manifest) {
   if (manifest.text && !manifest.ranges.empty() && manifest.block_record_count != kMaxBlockBytes) {
     return make_data_loss_error("block_bytes={} must be {}", manifest.block_record_count,
@@ -121,6 +139,14 @@ Status validate_checksum_files(const Manifest& manifest) {
 }
 
 }  // namespace
+
+proto::Deduplication DroppedRecords::get_options() const {
+  proto::Deduplication options;
+  options.set_unique_fields(unique_fields);
+  options.set_keeps_last(keeps_last);
+  options.set_skips_identical_records(unique_fields.empty());
+  return options;
+}
 
 proto::BadFile convert_to_bad_file(const OmittedFile& omitted) {
   proto::BadFile file;
@@ -297,6 +323,7 @@ Status validate_manifest(const Manifest& manifest) {
         "record_count={} and checksum={:016x} differ from the sums over the ranges, {} and {:016x}",
         manifest.record_count, manifest.checksum, record_count, checksum);
   }
+  RS_RETURN_IF_ERROR(validate_deduplication(manifest));
   return validate_checksum_files(manifest);
 }
 

@@ -25,6 +25,9 @@ inline constexpr uint32_t kSupersedingManifestFormatVersion = 3;
 inline constexpr uint32_t kTextManifestFormatVersion = 4;
 // Earlier releases would report column frames as damage.
 inline constexpr uint32_t kColumnsManifestFormatVersion = 5;
+// Earlier releases would take it for all records of its input files. It has any format and
+// compression.
+inline constexpr uint32_t kDeduplicatedManifestFormatVersion = 6;
 using storage::kManifestName;
 
 // As proto::SourceColumnFile. Empty unless the output has more than one source.
@@ -125,6 +128,17 @@ struct RetractedInput {
   bool operator==(const RetractedInput&) const = default;
 };
 
+// The job's proto::Deduplication, and the totals of the duplicates that it has dropped.
+struct DroppedRecords {
+  std::string unique_fields;  // Empty if it has dropped only identical records.
+  bool keeps_last = false;
+  uint64_t record_count = 0;
+  uint64_t checksum = 0;
+
+  proto::Deduplication get_options() const;
+  bool operator==(const DroppedRecords&) const = default;
+};
+
 // The ranges consist of units: records of fixed width, or the bytes of text.
 struct Manifest {
   std::string job_id;
@@ -154,8 +168,9 @@ struct Manifest {
   std::optional<text::TextSchema> text;      // Its options are canonical, and have `key`.
   RejectedRecords rejected;
   RetractedInput retracted_input;
-  uint32_t source_count = 0;   // 0 if there is no source column.
-  uint64_t max_row_bytes = 0;  // Only of text; see sort/row.h.
+  std::optional<DroppedRecords> dropped;  // Present if the job had deduplication.
+  uint32_t source_count = 0;              // 0 if there is no source column.
+  uint64_t max_row_bytes = 0;             // Only of text; see sort/row.h.
   // Not in the file: a dataset's log supplies them, in order of index. The totals above include
   // them.
   std::vector<RetractedSource> retracted_sources;
@@ -167,6 +182,12 @@ struct Manifest {
     uint64_t count = 0;
     for (const RetractedSource& source : retracted_sources) count += source.record_count;
     return count;
+  }
+  DroppedRecords get_dropped() const { return dropped.value_or(DroppedRecords()); }
+  // `options` are canonical, or empty for none.
+  bool has_deduplication(const proto::Deduplication& options) const {
+    return (dropped ? dropped->get_options().SerializeAsString() : "") ==
+           options.SerializeAsString();
   }
   bool is_compressed() const { return compression != proto::COMPRESSION_NONE; }
   bool has_block_checksums() const { return block_record_count != 0; }

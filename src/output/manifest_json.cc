@@ -117,9 +117,15 @@ const char* get_block_size_name(bool is_text) {
   return is_text ? "block_bytes" : "block_record_count";
 }
 
+bool has_text_format(const JsonField& root) {
+  const uint64_t version = root["format_version"].get_unsigned();
+  return version == kTextManifestFormatVersion ||
+         (version == kDeduplicatedManifestFormatVersion && root.has_member("format"));
+}
+
 void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.job_id = root["job_id"].get_string();
-  const bool is_text = root["format_version"].get_unsigned() == kTextManifestFormatVersion;
+  const bool is_text = has_text_format(root);
   manifest.record_size = is_text ? 1 : root["record_size"].get_unsigned(sort::kMaxRecordSize);
   manifest.key = is_text ? root["key"].get_bytes() : root["key"].get_string();
   manifest.columns = root.get_optional("columns").get_string();
@@ -176,6 +182,19 @@ RejectedRecords decode_rejected_records(const JsonField& rejected) {
           rejected["checksum"].get_checksum()};
 }
 
+OutputJson encode_dropped_records(const DroppedRecords& dropped) {
+  return {{"unique", encode_bytes(dropped.unique_fields)},
+          {"keep_last", dropped.keeps_last},
+          {"dropped_record_count", dropped.record_count},
+          {"dropped_checksum", format_checksum(dropped.checksum)}};
+}
+
+DroppedRecords decode_dropped_records(const JsonField& dropped) {
+  return {dropped["unique"].get_bytes(), dropped["keep_last"].get_boolean(),
+          dropped["dropped_record_count"].get_unsigned(),
+          dropped["dropped_checksum"].get_checksum()};
+}
+
 OutputJson encode_membership(const DatasetMembership& dataset) {
   return {{"root", dataset.root_path},
           {"dataset_id", dataset.dataset_id},
@@ -191,6 +210,7 @@ DatasetMembership decode_membership(const JsonField& dataset) {
 }
 
 uint32_t get_format_version(const Manifest& manifest) {
+  if (manifest.dropped) return kDeduplicatedManifestFormatVersion;
   if (manifest.compression == proto::COMPRESSION_COLUMNS) return kColumnsManifestFormatVersion;
   if (manifest.text) return kTextManifestFormatVersion;
   if (manifest.dataset && manifest.dataset->supersedes_outputs) {
@@ -202,7 +222,9 @@ uint32_t get_format_version(const Manifest& manifest) {
 Result<proto::Compression> decode_compression(const JsonField& root) {
   const uint64_t version = root["format_version"].get_unsigned();
   const std::string name = root.has_member("compression") ? root["compression"].get_string() : "";
-  const bool has_columns = version == kColumnsManifestFormatVersion;
+  const bool has_columns = version == kColumnsManifestFormatVersion ||
+                           (version == kDeduplicatedManifestFormatVersion &&
+                            name == proto::get_output_compression_name(proto::COMPRESSION_COLUMNS));
   if (version != kCompressedManifestFormatVersion && !has_columns && name.empty())
     return proto::COMPRESSION_NONE;
   const proto::Compression expected =
@@ -247,6 +269,8 @@ std::string serialize_manifest(const Manifest& manifest) {
   if (manifest.rejected.record_count > 0) {
     writer.add_member("rejected", encode_rejected_records(manifest.rejected));
   }
+  if (manifest.dropped)
+    writer.add_member("deduplication", encode_dropped_records(*manifest.dropped));
   if (manifest.source_count > 0) writer.add_member("source_count", manifest.source_count);
   if (const auto& [record_count, checksum] = manifest.retracted_input; record_count > 0) {
     writer.add_member("retracted_input", OutputJson{{"record_count", record_count},
@@ -311,7 +335,7 @@ Result<Manifest> parse_manifest(std::string_view content) {
   if (!document.contains("ranges") && !document.contains("job_id")) {
     return make_error(StatusCode::kNotFound, "not a rangesort manifest");
   }
-  RS_RETURN_IF_ERROR(check_format_version(document, kColumnsManifestFormatVersion));
+  RS_RETURN_IF_ERROR(check_format_version(document, kDeduplicatedManifestFormatVersion));
   const JsonField root(document, "", error);
   decode_scalars(root, manifest);
   if (root.has_member("dataset")) manifest.dataset = decode_membership(root["dataset"]);
@@ -322,8 +346,11 @@ Result<Manifest> parse_manifest(std::string_view content) {
     manifest.retracted_input = {retracted["record_count"].get_unsigned(),
                                 retracted["checksum"].get_checksum()};
   }
+  if (root["format_version"].get_unsigned() == kDeduplicatedManifestFormatVersion) {
+    manifest.dropped = decode_dropped_records(root["deduplication"]);
+  }
   if (root.has_member("rejected")) manifest.rejected = decode_rejected_records(root["rejected"]);
-  if (error.ok() && root["format_version"].get_unsigned() == kTextManifestFormatVersion) {
+  if (error.ok() && has_text_format(root)) {
     Result<text::TextSchema> schema = decode_schema(root["format"], manifest.key);
     error.Update(schema.status());
     if (schema.ok()) manifest.text = *std::move(schema);

@@ -133,7 +133,7 @@ TEST(ManifestTest, RejectsEveryTruncation) {
 }
 
 TEST(ManifestTest, DistinguishesNewerAndForeignDocuments) {
-  expect_error(parse_manifest(R"({"format_version": 6, "job_id": "a"})").status(),
+  expect_error(parse_manifest(R"({"format_version": 7, "job_id": "a"})").status(),
                StatusCode::kInvalidArgument, "upgrade");
   EXPECT_TRUE(absl::IsNotFound(parse_manifest(R"({"entries": []})").status()));
   DocumentWriter writer;

@@ -45,8 +45,19 @@ std::optional<DatasetMembership> describe_membership(const proto::JobRequest& re
                            binding.partition(), binding.supersedes_outputs()};
 }
 
-// The input is the output and the rejected and retracted records, in size or count, and for text
-// in checksum. Sets the totals of the retracted ones.
+std::optional<DroppedRecords> describe_dropped_records(const proto::JobRecord& job) {
+  if (!job.request().has_deduplication()) return std::nullopt;
+  const proto::Deduplication& options = job.request().deduplication();
+  DroppedRecords dropped{options.unique_fields(), options.keeps_last(),
+                         proto::count_dropped_records(job)};
+  for (const auto& [range_index, file] : job.accepted_files()) {
+    dropped.checksum += file.duplicate_audit().input_checksum() - file.checksum();
+  }
+  return dropped;
+}
+
+// The input is the output and the rejected, retracted and dropped records, in size or count, and
+// for text in checksum. Sets the totals of the retracted ones.
 Status check_input_totals(const proto::JobRecord& job, Manifest& manifest) {
   uint64_t input_bytes = 0;
   proto::ContentDigest total;
@@ -60,6 +71,10 @@ Status check_input_totals(const proto::JobRecord& job, Manifest& manifest) {
                            sources.retracted_count());
     total.set_checksum(total.checksum() + file.digest().checksum() - sources.retracted_checksum());
   }
+  const DroppedRecords dropped = manifest.get_dropped();
+  input_bytes -= dropped.record_count * manifest.record_size;
+  total.set_record_count(total.record_count() - dropped.record_count);
+  total.set_checksum(total.checksum() - dropped.checksum);
   if (!manifest.text) {
     if (manifest.record_count * manifest.record_size == input_bytes) return {};
     return make_error(StatusCode::kDataLoss,
@@ -100,7 +115,8 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                     .commit_unix_ms = commit_unix_ms,
                     .input_urls = {request.input_urls().begin(), request.input_urls().end()},
                     .compression = request.compression(),
-                    .dataset = describe_membership(request)};
+                    .dataset = describe_membership(request),
+                    .dropped = describe_dropped_records(job)};
   if (request.has_text_format()) {
     RS_ASSIGN_OR_RETURN(manifest.text, text::read_schema(request.text_format(), request.key()));
     manifest.max_row_bytes = job.plan().max_row_bytes();
@@ -247,8 +263,13 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
     *request.mutable_text_format() = text::convert_to_message(*manifest->text);
   }
   if (manifest->text || manifest->retracted_input.record_count > 0) {
-    job.mutable_record_counts()->set_record_count(manifest->record_count);
+    job.mutable_record_counts()->set_record_count(manifest->record_count +
+                                                  manifest->get_dropped().record_count);
     job.mutable_record_counts()->set_rejected_count(manifest->rejected.record_count);
+  }
+  if (manifest->dropped) {
+    *request.mutable_deduplication() = manifest->dropped->get_options();
+    job.set_dropped_record_count(manifest->dropped->record_count);
   }
   request.set_columns(manifest->columns);
   request.set_stable(manifest->stable);

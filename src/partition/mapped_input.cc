@@ -155,6 +155,9 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
     }
   }
   add_external_runs(UINT32_MAX);
+  if (job.request().has_deduplication()) {
+    hash.add_bytes(job.request().deduplication().SerializeAsString());
+  }
   runs.seal_hash = hash.add_values({static_cast<uint64_t>(job.request().compression())}).get_hash();
   return runs;
 }

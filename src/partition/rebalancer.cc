@@ -134,6 +134,10 @@ bool Rebalancer::try_finish_round() {
     case RoundKind::kExactCounts:
       store_ranks();
       break;
+    case RoundKind::kGroupEdges:
+      store_ranks();
+      accept_boundaries();
+      return true;
     case RoundKind::kRowCounts:
       store_ranks();
       remove_empty_ranges();
@@ -564,9 +568,9 @@ void Rebalancer::start_count_round(RoundKind kind) {
                        proposed_cuts_.end());
   deferred_cuts_ = std::exchange(proposed_cuts_, {});
   query_.Clear();
-  query_.set_counts_whole_rows(kind == RoundKind::kRowCounts);
+  query_.set_counts_whole_rows(kind == RoundKind::kRowCounts && has_rows());
   query_.set_record_stride(
-      kind == RoundKind::kExactCounts || query_.counts_whole_rows() ? 1 : record_stride_);
+      kind == RoundKind::kExactCounts || kind == RoundKind::kRowCounts ? 1 : record_stride_);
   round_kind_ = kind;
   count_deferred_cuts();
 }
@@ -638,17 +642,25 @@ void Rebalancer::accept_boundaries() {
   for (size_t index = 1; index < boundaries.size(); ++index) {
     RS_CHECK(check_range_size(boundaries[index - 1], boundaries[index]) == true);
   }
-  if (!has_rows()) return build_ranges();
-  // Each range then either shrinks, or has all rows with the truncated key.
+  if (!has_rows() && !parameters_.groups) return build_ranges();
+  for (const RankedCut boundary : boundaries) {
+    const auto edges = find_indivisible_edges(boundary->first);
+    if (!edges) continue;
+    std::ranges::copy_if(*edges, std::back_inserter(proposed_cuts_),
+                         [&](const sort::Cut& edge) { return !ranks_.contains(edge); });
+  }
+  if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kGroupEdges);
+  // Each range then either shrinks, or has all records of the group or the truncated key.
   for (RankedCut& boundary : boundaries) {
-    if (!sort::divides_truncated_key(boundary->first)) continue;
-    const auto [start, end] = find_edges(get_key_edges(boundary->first));
+    const auto edges = find_indivisible_edges(boundary->first);
+    if (!edges) continue;
+    const auto [start, end] = find_edges(*edges);
     boundary = end->second - boundary->second < boundary->second - start->second ? end : start;
   }
   boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
   for (size_t index = 1; index < boundaries.size(); ++index) {
     const uint64_t size = boundaries[index]->second - boundaries[index - 1]->second;
-    if (size * record_stride_ >= max_count_error_ + parameters_.max_row_bytes) continue;
+    if (size > 0 && size * record_stride_ >= max_count_error_ + parameters_.max_row_bytes) continue;
     for (const RankedCut cut : {boundaries[index - 1], boundaries[index]}) {
       if (is_inner_cut(cut->first)) proposed_cuts_.push_back(cut->first);
     }
@@ -656,6 +668,25 @@ void Rebalancer::accept_boundaries() {
   if (proposed_cuts_.empty()) return build_ranges();
   exact_ranks_.clear();
   start_count_round(RoundKind::kRowCounts);
+}
+
+// Returns the positions around the records that must be in one range, if `position` is among them.
+std::optional<std::array<sort::Cut, 2>> Rebalancer::find_indivisible_edges(
+    const sort::Cut& position) const {
+  if (!is_inner_cut(position)) return std::nullopt;
+  if (!parameters_.groups) {
+    if (!sort::divides_truncated_key(position)) return std::nullopt;
+    return get_key_edges(position);
+  }
+  std::string key(sort::truncate_key(position.key));
+  if (!has_rows()) key.resize(parameters_.key_size);
+  std::array<sort::Cut, 2> edges = get_key_edges(position);
+  if (const std::optional<size_t> size = parameters_.groups->measure_fields(key)) {
+    if (has_rows()) key.resize(*size);
+    edges = {get_value_start(key, *size), get_value_end(key, *size).value_or(end_position_)};
+    if (has_rows()) edges[1] = remove_padding(std::move(edges[1]));
+  }
+  return position > edges[0] ? std::optional(edges) : std::nullopt;
 }
 
 void Rebalancer::remove_empty_ranges() {

@@ -16,6 +16,7 @@
 #include "partition/value_bounds.h"
 #include "proto/job.pb.h"
 #include "proto/worker.pb.h"
+#include "sort/key_groups.h"
 #include "sort/typed_key.h"
 
 namespace rangesort::partition {
@@ -45,6 +46,8 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 // truncated keys that may stand for several keys, whatever the balance, and ranges without the
 // start of a row are dropped. There may then be fewer than range_count.
 //
+// With `groups`, boundaries likewise leave every group, so that one reducer sees all its records.
+//
 // Measurements: journal/rebalancing.md and journal/rebalancing-at-scale.md.
 class Rebalancer {
  public:
@@ -60,6 +63,7 @@ class Rebalancer {
     uint64_t max_row_bytes = 0;  // Of the largest row. At most half of window_capacity.
     // Of rows whose keys have several fields. Otherwise a value is the truncated key.
     std::optional<sort::TypedKeyField> first_field;
+    std::optional<sort::KeyGroups> groups;  // Of a job that drops duplicates.
   };
 
   // `hints` are increasing cuts at which blocks of many runs end. There may be none.
@@ -88,6 +92,7 @@ class Rebalancer {
     kSamples,
     kCounts,
     kExactCounts,
+    kGroupEdges,
     kRowCounts,
     kPlacement,
     kNone
@@ -144,6 +149,7 @@ class Rebalancer {
   void confirm_boundaries();
   void restart_with_exact_counts();
   void accept_boundaries();
+  std::optional<std::array<sort::Cut, 2>> find_indivisible_edges(const sort::Cut& position) const;
   void remove_empty_ranges();
   void build_ranges();
   bool has_rows() const { return parameters_.key_size == sort::kVariableKeySize; }

@@ -222,6 +222,53 @@ TEST_P(RebalancerPropertyTest, FinishesWithFewCutsPerRound) {
   check_job(job, parameters, 200, random, /*index_stride=*/32);
 }
 
+// Returns the number of records before each range.
+std::vector<uint64_t> check_group_ranges(const ModelJob& job, std::span<const proto::Range> ranges,
+                                         uint64_t window_capacity) {
+  std::vector<uint64_t> starts;
+  uint64_t rank = 0;
+  for (const proto::Range& range : ranges) {
+    starts.push_back(rank);
+    for (const proto::Window& window : range.windows()) {
+      const proto::Interval& interval = window.interval();
+      EXPECT_EQ(interval.has_lower() ? job.get_rank(interval.lower()) : 0, rank);
+      const uint64_t start =
+          std::exchange(rank, interval.has_upper() ? job.get_rank(interval.upper())
+                                                   : job.get_sorted_input().get_size());
+      EXPECT_NEAR(rank - start, window.unit_count(), range.max_count_error());
+      EXPECT_LE(window.unit_count() + range.max_count_error(), window_capacity);
+    }
+    EXPECT_GT(rank, starts.back());
+  }
+  EXPECT_EQ(rank, job.get_sorted_input().get_size());
+  return starts;
+}
+
+TEST_P(RebalancerPropertyTest, DividesNoGroupOfDuplicates) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const ModelJob job = create_job(random, seed % 4 == 0 ? 30'000 : 1 + random() % 2000, 20,
+                                    1 + random() % 60, {3, {16 * kMiB, 1}});
+    partition::Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
+    const size_t group_size = parameters.value_size + 2 * (random() % 3);
+    parameters.groups = sort::KeyGroups{.fixed_size = group_size};
+    partition::Rebalancer rebalancer(parameters,
+                                     choose_hints(job, static_cast<SampleKind>(seed % 3)));
+    const uint64_t index_stride = random() % 2 == 0 ? 1 : 32;
+    for (int count = 0; count < 100 && !rebalancer.is_finished(); ++count) {
+      job.run_query_round(rebalancer, index_stride, random);
+    }
+    const auto get_group = [&](uint64_t rank) {
+      return job.get_sorted_input().get_key(rank) >> 8 * (parameters.key_size - group_size);
+    };
+    for (const uint64_t start :
+         check_group_ranges(job, rebalancer.take_ranges(), parameters.window_capacity)) {
+      EXPECT_TRUE(start == 0 || get_group(start - 1) < get_group(start)) << start;
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Distributions, RebalancerPropertyTest, testing::ValuesIn(kDistributions),
                          [](const auto& test) { return std::string(test.param.name); });
 

@@ -69,6 +69,7 @@ uint64_t hash_request(const JobRequest& request, uint64_t input_urls_hash) {
   JobRequest identity;
   *identity.mutable_input_options() = request.input_options();
   identity.set_compression(request.compression());
+  if (request.has_deduplication()) *identity.mutable_deduplication() = request.deduplication();
   identity.set_allow_empty(request.allow_empty());
   const std::string bytes = identity.SerializeAsString();
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), input_urls_hash);
@@ -312,6 +313,7 @@ void release_job(JobRecord& job) {
   job.mutable_maps()->set_completed(job.maps().completed() + job.mapped_splits_size());
   job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
   const uint64_t stored_output_bytes = sum_stored_output_bytes(job);
+  job.set_dropped_record_count(count_dropped_records(job));
   job.clear_packed_inputs();
   Provenance& provenance = *job.mutable_provenance();
   provenance.clear_inherited_sources();
@@ -373,6 +375,16 @@ uint64_t sum_stored_output_bytes(const JobRecord& job) {
     sum += get_range_file_bytes(job.request(), file);
   }
   return sum;
+}
+
+uint64_t count_dropped_records(const JobRecord& job) {
+  uint64_t count = job.dropped_record_count();
+  for (const auto& [range_index, file] : job.accepted_files()) {
+    if (file.has_duplicate_audit()) {
+      count += file.duplicate_audit().input_count() - file.record_count();
+    }
+  }
+  return count;
 }
 
 std::optional<JobRecord> omit_empty_ranges(const JobRecord& job) {

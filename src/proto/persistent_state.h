@@ -37,6 +37,9 @@ MappedSplit unpack_contents(const MappedSplit& split);
 // Returns the size of the accepted files.
 uint64_t sum_stored_output_bytes(const JobRecord& job);
 
+// Returns the number of duplicates that the accepted ranges lack.
+uint64_t count_dropped_records(const JobRecord& job);
+
 // Returns the options that say how the bytes of a file are records.
 InputOptions get_framing(const JobRequest& request);
 

@@ -9,6 +9,7 @@
 #include "dataset/record_totals.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
+#include "output/duplicate_rule.h"
 #include "output/output_files.h"
 #include "output/pinned_url.h"
 #include "output/publication.h"
@@ -52,10 +53,11 @@ std::optional<uint64_t> find_equal_version(const ExportOptions& options,
     }
   }
   const output::PinnedUrl url = output::split_pinned_url(manifest->input_urls.front());
+  const output::DroppedRecords dropped = manifest->get_dropped();
   const bool is_equal = storage::is_below_url(url.text, options.root_url) &&
                         (!options.version || url.version == snapshot.version()) &&
-                        totals.record_count() == manifest->record_count &&
-                        totals.checksum() == manifest->checksum;
+                        totals.record_count() == manifest->record_count + dropped.record_count &&
+                        totals.checksum() == manifest->checksum + dropped.checksum;
   return is_equal ? url.version : std::nullopt;
 }
 
@@ -66,6 +68,18 @@ Result<proto::JobStatus> read_finished_job(const ExportOptions& options) {
   if (options.merge.compression.value_or(manifest.compression) != manifest.compression) {
     return make_path_error(StatusCode::kInvalidArgument, url,
                            "output={} already exists with another --compression", url);
+  }
+  proto::Deduplication deduplication;
+  if (options.deduplication) {
+    RS_ASSIGN_OR_RETURN(
+        const auto rule,
+        output::DuplicateRule::parse(*options.deduplication, output::make_record_format(manifest)));
+    deduplication = rule.options;
+  }
+  if (!manifest.has_deduplication(deduplication)) {
+    return make_path_error(
+        StatusCode::kInvalidArgument, url,
+        "output={} already exists with other --unique, --keep or --duplicate-records", url);
   }
   RS_RETURN_IF_ERROR(output::OutputFiles(url, manifest).open_ranges({0, manifest.record_count}));
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
@@ -115,6 +129,8 @@ Result<ExportResult> export_partitions(const ExportOptions& options,
   RS_ASSIGN_OR_RETURN(proto::JobRequest request,
                       make_merge_request(selection, *outputs, options.merge));
   request.set_output_url(options.output_url);
+  if (options.deduplication) *request.mutable_deduplication() = *options.deduplication;
+  RS_RETURN_IF_ERROR(output::normalize_deduplication(request));
   cluster.complete_request(request);
   JobOutcome outcome = run_job(cluster, request);
   RS_RETURN_IF_ERROR(outcome.status);

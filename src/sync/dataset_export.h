@@ -19,6 +19,7 @@ struct ExportOptions {
   std::string output_url;
   bool is_strict = false;  // Any warning about the partitions is a failure.
   MergeOptions merge;
+  std::optional<proto::Deduplication> deduplication;
 };
 
 struct ExportResult {

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/sizes.h"
+#include "output/duplicate_rule.h"
 #include "proto/input_file.h"
+#include "sort/record_format.h"
 #include "storage/extents.h"
 #include "tools/scan_task.h"
 #include "tools/source_scan.h"
@@ -50,12 +52,22 @@ void append_summary(const proto::ScanTask& task, const proto::Extent& extent,
       total.set_first_inversion_offset_bytes(next.first_inversion_offset_bytes());
     }
   }
+  total.set_duplicate_count(total.duplicate_count() + next.duplicate_count());
   total.set_last_key(next.last_key());
   total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
   if (next.has_sources()) add_source_summary(next.sources(), *total.mutable_sources());
   total.set_block_digest(total.block_digest() + next.block_digest());
   set_crc_sum(get_crc_sum(total) + get_crc_sum(next), total);
+}
+
+// Returns whether the first record of `next` is a duplicate of the last one of `total`. Keys cannot
+// show that for identical records, or if they are truncated.
+bool starts_with_duplicate(const output::DuplicateRule& rule, const proto::ScanSummary& total,
+                           const proto::ScanSummary& next) {
+  return rule.keep != output::DuplicateRule::Keep::kDistinct && total.record_count() > 0 &&
+         next.record_count() > 0 && rule.is_same_group(total.last_key(), next.first_key()) &&
+         rule.groups.get_group(next.first_key()).size() < sort::kMaxCutKeySize;
 }
 
 // The decompressed size of an input file may be unknown or outdated.
@@ -88,6 +100,12 @@ class ScanPlan {
         scan.add_retracted_source_indexes(source.index);
     }
   }
+  // Requires: only ranges have been added.
+  Status add_deduplication(const proto::Deduplication& options) {
+    RS_ASSIGN_OR_RETURN(duplicate_rule_, output::DuplicateRule::parse(options, format_));
+    for (proto::Task& task : tasks_) *task.mutable_scan()->mutable_deduplication() = options;
+    return {};
+  }
   void add_inputs(const std::vector<OptionalFile>& files) {
     add_files(files, format_.has_text_format() ? format_.key() : "", 0, {});
   }
@@ -105,8 +123,13 @@ class ScanPlan {
                           task_index);
       }
       for (int index = 0; index < extents.size(); ++index) {
-        append_summary(tasks_[task_index].scan(), extents[index], results[task_index].scans(index),
-                       summaries[*file_index++]);
+        const proto::ScanTask& task = tasks_[task_index].scan();
+        const proto::ScanSummary& next = results[task_index].scans(index);
+        proto::ScanSummary& total = summaries[*file_index++];
+        if (task.has_deduplication() && starts_with_duplicate(*duplicate_rule_, total, next)) {
+          total.set_duplicate_count(total.duplicate_count() + 1);
+        }
+        append_summary(task, extents[index], next, total);
       }
     }
     return summaries;
@@ -151,6 +174,7 @@ class ScanPlan {
 
   proto::RecordFormat format_;
   uint64_t task_bytes_;
+  std::optional<output::DuplicateRule> duplicate_rule_;
   std::vector<proto::Task> tasks_;
   std::vector<size_t> file_indexes_;  // For each extent.
   size_t file_count_ = 0;
@@ -194,6 +218,7 @@ Result<std::vector<proto::ScanSummary>> scan_files(
   plan.add_ranges(range_files, uint64_t{manifest.block_record_count} * manifest.record_size,
                   block_indexes);
   plan.add_source_columns(source_columns, manifest.retracted_sources);
+  if (manifest.dropped) RS_RETURN_IF_ERROR(plan.add_deduplication(manifest.dropped->get_options()));
   plan.add_inputs(input_files);
   RS_ASSIGN_OR_RETURN(std::vector<proto::ScanSummary> summaries, plan.run_scans(run_tasks));
   if (manifest.text) {

@@ -10,6 +10,7 @@
 #include "output/frame_reader.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
+#include "tools/duplicate_scan.h"
 #include "tools/source_scan.h"
 #include "tools/text_scan.h"
 
@@ -36,6 +37,10 @@ class ExtentScanner {
                               (extent.offset_bytes() + extent.size_bytes()) / task_.record_size(),
                               summary);
     }
+    if (task_.has_deduplication() && !duplicate_scanner_) {
+      RS_ASSIGN_OR_RETURN(duplicate_scanner_, DuplicateScanner::create(task_, summary));
+    }
+    if (duplicate_scanner_) RS_RETURN_IF_ERROR(duplicate_scanner_->add_records(records));
     const size_t part_bytes = output::get_block_bytes(task_.record_size());
     for (size_t offset = 0; offset < records.size(); offset += part_bytes) {
       const auto part = records.subspan(offset, std::min(part_bytes, records.size() - offset));
@@ -49,6 +54,7 @@ class ExtentScanner {
     proto::ScanSummary& summary = *result_.mutable_scans(extent_index);
     if (!corruption.ok()) summary.set_corruption(get_message(corruption));
     source_scanner_.reset();
+    duplicate_scanner_.reset();
     if (block_hasher_) summary.set_block_digest(block_hasher_->compute_digest());
     block_hasher_.reset();
   }
@@ -95,8 +101,9 @@ class ExtentScanner {
   const std::optional<sort::RecordLayout> layout_;
   std::optional<sort::OrderChecker> order_checker_;  // With layout_.
   proto::TaskResult& result_;
-  std::optional<output::BlockHasher> block_hasher_;  // Of the current extent.
-  std::optional<SourceScanner> source_scanner_;      // Likewise.
+  std::optional<output::BlockHasher> block_hasher_;      // Of the current extent.
+  std::optional<SourceScanner> source_scanner_;          // Likewise.
+  std::unique_ptr<DuplicateScanner> duplicate_scanner_;  // Likewise.
 };
 
 // Reads compressed ranges as `read` does, so that their seek tables are checked too.

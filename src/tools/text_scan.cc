@@ -12,6 +12,7 @@
 #include "input/text_reader.h"
 #include "output/range_decoder.h"
 #include "sort/record_format.h"
+#include "tools/duplicate_scan.h"
 #include "tools/source_scan.h"
 
 namespace rangesort::tools {
@@ -52,6 +53,10 @@ class RangeScanner {
     if (extent_index_ < task_.source_columns_size()) {
       sources.emplace(task_, extent_index_, entry.record_index, UINT64_MAX, summary_);
     }
+    std::unique_ptr<DuplicateScanner> duplicates;
+    if (task_.has_deduplication()) {
+      RS_ASSIGN_OR_RETURN(duplicates, DuplicateScanner::create(task_, summary_));
+    }
     uint64_t end = start;
     if (start < offsets_.end) {
       const auto add_row = [&](const sort::RowContent& row, uint64_t offset) {
@@ -65,6 +70,7 @@ class RangeScanner {
         checksum_ += hash;
         check_order(row.key, offset);
         last_key_ = row.key;
+        if (duplicates) RS_RETURN_IF_ERROR(duplicates->add_row(row));
         return sources ? sources->add_record(std::as_bytes(std::span(row.record)), hash) : Status();
       };
       RS_ASSIGN_OR_RETURN(

@@ -366,13 +366,17 @@ void check_input(const VerifiedInput& input, std::span<const proto::ScanSummary>
         output_url, report.rejected_count, report.rejected_checksum, rejected_count,
         rejected_checksum));
   }
-  if (report.input_record_count != report.record_count ||
-      (input.has_whole_checksum && report.input_checksum != report.checksum)) {
+  const output::DroppedRecords dropped = report.dropped.value_or(output::DroppedRecords());
+  const uint64_t record_count = report.record_count + dropped.record_count;
+  const uint64_t checksum = report.checksum + dropped.checksum;
+  if (report.input_record_count != record_count ||
+      (input.has_whole_checksum && report.input_checksum != checksum)) {
     report.problems.push_back(fmt::format(
-        "output={} has record_count={} and checksum={:016x}, but the input has record_count={} and "
+        "output={} has record_count={} and checksum={:016x}{}, but the input has record_count={} "
+        "and "
         "checksum={:016x}",
-        output_url, report.record_count, report.checksum, report.input_record_count,
-        report.input_checksum));
+        output_url, record_count, checksum, report.dropped ? " with its dropped duplicates" : "",
+        report.input_record_count, report.input_checksum));
   }
 }
 

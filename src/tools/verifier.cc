@@ -290,6 +290,11 @@ void check_range(const output::Manifest& manifest, const output::ManifestRange& 
     report.problems.push_back(fmt::format("file={}: the record at offset_bytes={} is out of order",
                                           url, summary.first_inversion_offset_bytes()));
   }
+  if (summary.duplicate_count() > 0) {
+    report.problems.push_back(fmt::format(
+        "file={}: it has duplicate_count={}, which contradicts the manifest's deduplication", url,
+        summary.duplicate_count()));
+  }
   if (summary.first_key() != range.first_key || summary.last_key() != range.last_key) {
     report.problems.push_back(fmt::format(
         "file={}: its first or last key differs from the manifest's first_key or last_key", url));
@@ -340,6 +345,7 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   report.is_text = manifest->text.has_value();
   report.rejected_count = manifest->rejected.record_count;
   report.rejected_checksum = manifest->rejected.checksum;
+  report.dropped = manifest->dropped;
   report.warnings = output::get_manifest_warnings(options.output_url, *manifest);
   report.late_files = manifest->late_files;
   report.changed_files = manifest->changed_files;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,7 @@ struct VerifyReport {
   bool is_text = false;
   uint64_t rejected_count = 0;  // As in the manifest.
   uint64_t rejected_checksum = 0;
+  std::optional<output::DroppedRecords> dropped;  // As in the manifest.
   uint64_t input_file_count = 0;
   uint64_t absent_file_count = 0;  // Of input_file_count.
   uint64_t input_record_count = 0;

@@ -20,6 +20,7 @@
 #include "worker/batch_planner.h"
 #include "worker/external_window.h"
 #include "worker/range_checker.h"
+#include "worker/range_deduplicator.h"
 #include "worker/row_batch_writer.h"
 
 namespace rangesort::worker {
@@ -33,7 +34,8 @@ using Merger = std::unique_ptr<sort::RecordSource>;
 class RangeMerger {
  public:
   RangeMerger(const proto::ReduceTask& task, const ActiveJob& job, const WorkerResources& resources,
-              TaskContext& context, output::RangeWriter& writer, output::SourceColumnWriter* column)
+              TaskContext& context, output::RangeWriter& writer, output::SourceColumnWriter* column,
+              const std::optional<output::DuplicateRule>& duplicate_rule)
       : task_(task),
         job_(job),
         resources_(resources),
@@ -43,8 +45,14 @@ class RangeMerger {
         window_unit_size_(job.format.get_window_unit_size()),
         keeps_source_offsets_(column != nullptr && !job.format.has_rows()),
         checker_(job.format, task.range_count(), column) {
-    if (job.format.has_rows())
-      row_writer_.emplace(resources.scratch, context, checker_, writer, job.first_source_indexes);
+    if (duplicate_rule) {
+      deduplicator_ = std::make_unique<RangeDeduplicator>(*duplicate_rule, job.format, checker_,
+                                                          resources.scratch, context);
+    }
+    if (job.format.has_rows()) {
+      row_writer_.emplace(resources.scratch, context, checker_, writer, job.first_source_indexes,
+                          deduplicator_.get());
+    }
     const uint32_t key_size = job.format.get_key_size();
     const uint32_t run_count = job.locations->get_run_count();
     const uint64_t capacity = get_window_capacity(context.get_memory().memory_bytes,
@@ -90,6 +98,7 @@ class RangeMerger {
   }
 
   const RangeChecker& get_checker() const { return checker_; }
+  const RangeDeduplicator* find_deduplicator() const { return deduplicator_.get(); }
 
  private:
   // Windows whose records fit in memory together are fetched and merged as one window.
@@ -248,6 +257,7 @@ class RangeMerger {
   Status append_segment(const std::vector<uint64_t>& sizes_bytes,
                         const std::function<Result<Merger>(size_t index)>& merge_window,
                         bool is_last, std::span<std::byte> spare_memory) {
+    if (deduplicator_) return append_deduplicated_windows(sizes_bytes, merge_window, is_last);
     const uint64_t size_bytes = std::reduce(sizes_bytes.begin(), sizes_bytes.end());
     const RangeChecker::State initial_state = checker_.get_state();
     Merger merger;
@@ -289,6 +299,18 @@ class RangeMerger {
     return attach_failure_cause(write_status, ErrorSource::kOutput);
   }
 
+  // Their size in the file is unknown, so they are no segment that can be produced again.
+  Status append_deduplicated_windows(
+      const std::vector<uint64_t>& sizes_bytes,
+      const std::function<Result<Merger>(size_t index)>& merge_window, bool is_last) {
+    for (size_t index = 0; index < sizes_bytes.size(); ++index) {
+      RS_ASSIGN_OR_RETURN(const Merger merger, merge_window(index));
+      RS_RETURN_IF_ERROR(deduplicator_->write_records(
+          *merger, sizes_bytes[index], is_last && index + 1 == sizes_bytes.size(), writer_));
+    }
+    return {};
+  }
+
   const proto::ReduceTask& task_;
   const ActiveJob& job_;
   const WorkerResources& resources_;
@@ -302,7 +324,8 @@ class RangeMerger {
   BatchLimits limits_;
   uint64_t unwritten_bytes_ = 0;  // Of the batches that have not been fetched.
   RangeChecker checker_;
-  std::optional<RowBatchWriter> row_writer_;  // Only for rows.
+  std::unique_ptr<RangeDeduplicator> deduplicator_;  // Only if the job drops duplicates.
+  std::optional<RowBatchWriter> row_writer_;         // Only for rows.
 };
 
 // Returns nothing unless the job has several sources. Takes the column's buffer from `buffer`.
@@ -355,7 +378,13 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
               *storage, {url, task.compression(), job.format.get_unit_size()}, buffer),
           ErrorSource::kOutput));
 
-  RangeMerger merger(task, job, resources, context, *writer, column ? &*column : nullptr);
+  std::optional<output::DuplicateRule> duplicate_rule;
+  if (task.has_deduplication()) {
+    RS_ASSIGN_OR_RETURN(duplicate_rule,
+                        output::DuplicateRule::parse(task.deduplication(), task.format()));
+  }
+  RangeMerger merger(task, job, resources, context, *writer, column ? &*column : nullptr,
+                     duplicate_rule);
   RS_RETURN_IF_ERROR(merger.write_windows(result.attempt().index()));
   context.set_activity(Activity::kOutputWrite);
   proto::SourceColumnFile column_file;
@@ -376,6 +405,9 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   file.set_stored_bytes(writer->get_stored_bytes());
   if (const std::optional<uint64_t> checksum = writer->get_stored_checksum(file.block_digest())) {
     file.set_stored_checksum(*checksum);
+  }
+  if (const RangeDeduplicator* const deduplicator = merger.find_deduplicator()) {
+    *file.mutable_duplicate_audit() = deduplicator->get_audit();
   }
   if (column) *file.mutable_sources() = std::move(column_file);
   if (job.source_count > 0) file.mutable_sources()->set_source_count(job.source_count);

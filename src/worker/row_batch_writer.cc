@@ -25,15 +25,21 @@ class RecordExtractor {
  public:
   // If `key_buffer` is empty, the rows of `source` must stay valid. Otherwise it holds any key.
   RecordExtractor(sort::RowSource& source, RangeChecker& checker, std::span<std::byte> key_buffer,
-                  std::optional<std::string_view> previous_key)
-      : source_(source), checker_(checker), key_buffer_(key_buffer), previous_key_(previous_key) {}
+                  std::optional<std::string_view> previous_key, RangeDeduplicator* deduplicator,
+                  bool ends_range)
+      : source_(source),
+        checker_(checker),
+        key_buffer_(key_buffer),
+        previous_key_(previous_key),
+        deduplicator_(deduplicator),
+        ends_range_(ends_range) {}
 
   // Fills `space`, or a prefix of it at the end, and returns that size.
   Result<size_t> read_bytes(std::span<std::byte> space) {
     size_t size_bytes = 0;
     while (size_bytes < space.size()) {
       if (record_.empty()) {
-        if (unread_rows_.empty()) RS_RETURN_IF_ERROR(read_rows());
+        while (unread_rows_.empty() && !has_ended_) RS_RETURN_IF_ERROR(read_rows());
         if (unread_rows_.empty()) break;
         record_ = unread_rows_.front().get_record();
         unread_rows_ = unread_rows_.subspan(1);
@@ -49,11 +55,23 @@ class RecordExtractor {
 
  private:
   Status read_rows() {
+    if (deduplicator_ != nullptr) deduplicator_->copy_pending_row();
     RS_ASSIGN_OR_RETURN(const size_t row_count, source_.read_rows(rows_));
-    if (row_count == 0) return {};
-    unread_rows_ = std::span(rows_).first(row_count);
-    RS_RETURN_IF_ERROR(checker_.add_rows(unread_rows_, previous_key_));
-    previous_key_ = unread_rows_.back().get_key();
+    has_ended_ = row_count == 0;
+    if (has_ended_) {
+      if (deduplicator_ == nullptr || !ends_range_) return {};
+      RS_ASSIGN_OR_RETURN(unread_rows_, deduplicator_->finish_rows(rows_));
+      return {};
+    }
+    const std::span<sort::Row> rows = std::span(rows_).first(row_count);
+    const std::string_view last_key = rows.back().get_key();
+    if (deduplicator_ == nullptr) {
+      RS_RETURN_IF_ERROR(checker_.add_rows(rows, previous_key_));
+      unread_rows_ = rows;
+    } else {
+      RS_ASSIGN_OR_RETURN(unread_rows_, deduplicator_->filter_rows(rows, previous_key_));
+    }
+    previous_key_ = last_key;
     if (key_buffer_.empty()) return {};
     auto* const copy = reinterpret_cast<char*>(key_buffer_.data());
     previous_key_ = std::string_view(copy, previous_key_->copy(copy, key_buffer_.size()));
@@ -67,6 +85,9 @@ class RecordExtractor {
   std::span<const sort::Row> unread_rows_;
   std::span<const std::byte> record_;  // The unread part of the current one.
   std::optional<std::string_view> previous_key_;
+  RangeDeduplicator* const deduplicator_;
+  const bool ends_range_;
+  bool has_ended_ = false;
 };
 
 // Block checksums do not cover the slice headers, which say where slices and windows end.
@@ -91,11 +112,13 @@ Result<fetch::SliceList> read_checked_window(fetch::Batch& batch, size_t window_
 
 RowBatchWriter::RowBatchWriter(ScratchSpace& scratch, TaskContext& context, RangeChecker& checker,
                                output::RangeWriter& writer,
-                               std::span<const uint32_t> first_source_indexes)
+                               std::span<const uint32_t> first_source_indexes,
+                               RangeDeduplicator* deduplicator)
     : first_source_indexes_(first_source_indexes),
       context_(context),
       checker_(checker),
       writer_(writer),
+      deduplicator_(deduplicator),
       chunk_options_{scratch, /*is_shuffle_local=*/true, /*needs_compression=*/false,
                      std::bind_front(&TaskContext::add_progress, &context),
                      std::bind_front(&TaskContext::set_activity, &context)} {}
@@ -186,7 +209,8 @@ Status RowBatchWriter::write_chunks(bool is_last, std::span<std::byte> staging,
 Status RowBatchWriter::write_rows(sort::RowSource& source, uint64_t row_bytes, bool is_last,
                                   std::span<std::byte> staging, std::span<std::byte> key_buffer,
                                   std::optional<std::string_view> previous_key) {
-  RecordExtractor extractor(source, checker_, key_buffer, previous_key);
+  RecordExtractor extractor(source, checker_, key_buffer, previous_key, deduplicator_, is_last);
+  if (deduplicator_ != nullptr) row_bytes += deduplicator_->get_pending_bytes();
   const auto produce_bytes = [&](uint64_t, std::span<std::byte> space) -> Result<size_t> {
     context_.set_activity(Activity::kMerge);
     RS_ASSIGN_OR_RETURN(const size_t size_bytes, attach_failure_cause(extractor.read_bytes(space),

@@ -10,6 +10,7 @@
 #include "proto/fetch.pb.h"
 #include "worker/external_window.h"
 #include "worker/range_checker.h"
+#include "worker/range_deduplicator.h"
 #include "worker/row_chunks.h"
 #include "worker/task_context.h"
 
@@ -21,9 +22,10 @@ namespace rangesort::worker {
 // follow their order, so such windows are stored in scratch, and merged once the last has arrived.
 class RowBatchWriter {
  public:
-  // All arguments must outlive this object.
+  // All arguments must outlive this object. `deduplicator` may be null.
   RowBatchWriter(ScratchSpace& scratch, TaskContext& context, RangeChecker& checker,
-                 output::RangeWriter& writer, std::span<const uint32_t> first_source_indexes);
+                 output::RangeWriter& writer, std::span<const uint32_t> first_source_indexes,
+                 RangeDeduplicator* deduplicator = nullptr);
 
   // Call it at most once, and first.
   Status write_header(std::span<const std::byte> header);
@@ -49,6 +51,7 @@ class RowBatchWriter {
   TaskContext& context_;
   RangeChecker& checker_;
   output::RangeWriter& writer_;
+  RangeDeduplicator* const deduplicator_;
   const SortedFileOptions chunk_options_;
   RowChunks chunks_{chunk_options_};
 };

@@ -55,7 +55,7 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     validator.validate(night)
     cluster.storage.write_file("text/a.csv", b"k\n1\nx\n")
     text_job = TextJob(cluster.storage, [b"1\n"], b"k\n", ("text",), "sorted-text",
-                       ("--key", "k:int", "--max-bad-records", 1))
+                       ("--key", "k:int", "--max-bad-records", 1, "--unique", "k"))
     cluster.run_command("sort", *text_job.get_options(), "--workers", 1)
     text = check_text_output(text_job)
     # late_file_details is absent if it is empty.
@@ -64,7 +64,7 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
         *schema["required"], "columns", "compression", "omitted_files", "removed_sources",
         "late_file_details", "dataset", *schema["else"]["required"], "record_size",
         "block_record_count", "format", "block_bytes", "rejected", "source_count",
-        "retracted_input", "max_row_bytes"}
+        "retracted_input", "max_row_bytes", "deduplication"}
     range_schema = schema["$defs"]["range"]
     assert {*entry, *night["ranges"][0], *text["ranges"][0]} == set(range_schema["properties"]) == {
         *range_schema["required"], "block_digest", "content_bytes", "sources", "key_samples"}
@@ -139,7 +139,7 @@ def test_reader_refuses_damaged_or_newer_manifest(cluster, storage):
     for change, error_type in [({"ranges": manifest["ranges"][1:]}, rangesort.DataLossError),
                                ({"ranges": manifest["ranges"][::-1]}, rangesort.DataLossError),
                                ({"record_size": 50}, rangesort.DataLossError),
-                               ({"format_version": 6}, NotImplementedError)]:
+                               ({"format_version": 7}, NotImplementedError)]:
         storage.write_file("copy/_manifest.json", serialize_manifest({**manifest, **change}))
         with pytest.raises(error_type, match="_manifest.json"):
             rangesort.SortedOutput(storage.get_url("copy"))

@@ -91,6 +91,13 @@ check_content_rule retract_aliased_source corrections test_old_content_stays_und
 check_content_rule trust_earlier_version corrections test_reverted_file_is_sorted_again
 check_content_rule alias_retracted_source sync_faults test_copy_of_a_source_that_a_claim_retracts
 check_content_rule record_stale_plan sync_faults test_file_is_not_pending_if_its_correction
+# The commit must refuse these outputs, before any test compares their records.
+duplicates=("${pytest[@]}" tests/integration/test_deduplication.py -k 'half_of_the_records and posix')
+check_planted_bug drop_distinct_key '^E .*verification_failed.*without duplicates' "${duplicates[@]}"
+check_planted_bug drop_distinct_record '^E .*verification_failed.*without duplicates' \
+  "${duplicates[@]}"
+check_planted_bug divide_duplicates '^E .*verification_failed.*duplicates of the previous range' \
+  "${duplicates[@]}"
 check_planted_bug drop_record 'FAILED .* check_output_is_sorted_input' \
   /usr/bin/python3 -m chaos.run --storage posix --count 2 --duration 3
 

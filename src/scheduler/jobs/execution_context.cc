@@ -28,6 +28,13 @@ std::optional<sort::TypedKeyField> find_first_field(const proto::JobRequest& req
   return key.size() > 1 ? std::optional(key.front().order) : std::nullopt;
 }
 
+// The submission has checked the options.
+std::optional<output::DuplicateRule> find_duplicate_rule(const proto::JobRequest& request) {
+  if (!request.has_deduplication()) return std::nullopt;
+  return output::DuplicateRule::parse(request.deduplication(), proto::make_record_format(request))
+      .value();
+}
+
 }  // namespace
 
 ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -38,6 +45,7 @@ ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const pro
       details(details),
       format(sort::RecordFormat::parse(proto::make_run_format(job.request())).value()),
       first_field(find_first_field(job.request())),
+      duplicate_rule(find_duplicate_rule(job.request())),
       statistics(context, cluster, job, details),
       budget(context, job) {}
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "output/duplicate_rule.h"
 #include "partition/splits.h"
 #include "scheduler/cluster/cluster.h"
 #include "scheduler/jobs/job_statistics.h"
@@ -39,6 +40,7 @@ struct ExecutionContext {
   proto::JobDetails& details;
   const sort::RecordFormat format;
   const std::optional<sort::TypedKeyField> first_field;  // Of a text key with several fields.
+  const std::optional<output::DuplicateRule> duplicate_rule;
   JobStatistics statistics;
   OptionalWorkBudget budget;
 

@@ -343,7 +343,8 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   return make_error(
       StatusCode::kInvalidArgument,
       "output={} is in use by job_id={}, which has other inputs, key or record size, "
-      "or other exclusions, header, trailer, terminator, compression or --duplicate-files: "
+      "or other exclusions, header, trailer, terminator, compression or --duplicate-files, "
+      "or other --unique, --keep or --duplicate-records: "
       "{} or choose another output",
       request.output_url(), job.job_id(),
       job.commit_decided() ? "publish that job with `rangesort wait --resume-commit`"
@@ -519,7 +520,8 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
         StatusCode::kInvalidArgument,
         "output={} is not empty: it holds the result of job_id={}, which had other "
         "inputs, key or record size, or other exclusions, header, trailer, terminator, "
-        "compression or --duplicate-files; nothing is overwritten",
+        "compression or --duplicate-files, or other --unique, --keep or --duplicate-records; "
+        "nothing is overwritten",
         output_url, published.job_id());
   }
   if (is_compared && (get_listed_files(submission) == nullptr || !submission.is_listing_complete)) {

@@ -22,6 +22,7 @@ constexpr RequestField kRequestFields[] = {
     {"input_options.trailer_bytes", kRuns},
 
     {"compression", kRanges},
+    {"deduplication", kRanges},
     {"range_count", kPlan},
     {"range_size_bytes", kPlan},
 

@@ -24,6 +24,7 @@
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/record_sizes.h"
+#include "scheduler/jobs/duplicate_proof.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -41,7 +42,11 @@ uint64_t compute_live_checksum(const proto::JobRecord& job) {
 
 // Compares the accepted files with the runs: counts, sizes, checksums and order. Returns the first
 // difference. Requires: every range has an accepted file.
-std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
+std::optional<std::string> verify_accepted_files(const proto::JobRecord& job,
+                                                 const std::optional<output::DuplicateRule>& rule) {
+  if (rule) {
+    if (auto difference = verify_dropped_records(job, *rule)) return difference;
+  }
   uint64_t input_count = 0;
   uint64_t input_checksum = 0;
   uint64_t record_bytes = 0;
@@ -83,6 +88,12 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
       return fmt::format("range_index={} is out of order", index);
     }
     previous_key = &file.last_key();
+    if (rule) {
+      record_count += file.duplicate_audit().input_count();
+      size_bytes += file.duplicate_audit().input_bytes();
+      checksum += file.duplicate_audit().input_checksum();
+      continue;
+    }
     record_count += file.record_count();
     size_bytes += proto::get_record_bytes(file, job.request().record_size()) -
                   job.request().text_format().header().size();
@@ -297,7 +308,8 @@ bool OutputCommit::handle_result(const OutputResult& result) {
 void OutputCommit::handle_check(const OutputResult& check) {
   // A job that was migrated in its commit has passed this check, and has no plan and no runs.
   if (std::optional<std::string> difference =
-          job_.job.has_plan() ? verify_accepted_files(job_.job) : std::nullopt) {
+          job_.job.has_plan() ? verify_accepted_files(job_.job, job_.duplicate_rule)
+                              : std::nullopt) {
     job_.error = proto::create_job_error(proto::ErrorCode::kVerificationFailed,
                                          *std::move(difference), job_.job.request().output_url());
     return job_.error->set_retryable(false);

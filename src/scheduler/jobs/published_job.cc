@@ -10,6 +10,10 @@ proto::JobRecord merge_published_job(proto::JobRecord record, const proto::JobRe
   *request.mutable_input_options() = published.request().input_options();
   request.set_compression(published.request().compression());
   request.set_columns(published.request().columns());
+  request.clear_deduplication();
+  if (published.request().has_deduplication()) {
+    *request.mutable_deduplication() = published.request().deduplication();
+  }
   request.set_prepare(false);
   record.set_request_tag(proto::compute_request_tag(record, request));
   *record.mutable_request() = std::move(request);
@@ -27,6 +31,7 @@ proto::JobRecord merge_published_job(proto::JobRecord record, const proto::JobRe
   record.set_phase(proto::DONE);
   proto::release_job(record);
   record.set_stored_output_bytes(proto::sum_stored_output_bytes(published));
+  record.set_dropped_record_count(published.dropped_record_count());
   return record;
 }
 

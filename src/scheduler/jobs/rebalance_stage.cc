@@ -54,7 +54,8 @@ partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
           .max_samples_per_round = sample_bytes / (key_size + kCutOverheadBytes),
           .max_cuts_per_round = partition::get_max_cut_count(plan.slot_bytes(), key_size),
           .max_row_bytes = plan.max_row_bytes(),
-          .first_field = job.first_field};
+          .first_field = job.first_field,
+          .groups = job.duplicate_rule ? std::optional(job.duplicate_rule->groups) : std::nullopt};
 }
 
 }  // namespace

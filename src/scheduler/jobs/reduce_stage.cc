@@ -72,6 +72,10 @@ TaskSet::Policy ReduceStage::create_policy() {
             task.mutable_reduce()->set_range_count(job.ranges_size());
             task.mutable_reduce()->set_compression(job.request().compression());
             if (external_files_) add_external_input(*task.mutable_reduce());
+            if (job.request().has_deduplication()) {
+              *task.mutable_reduce()->mutable_deduplication() = job.request().deduplication();
+              *task.mutable_reduce()->mutable_format() = proto::make_record_format(job.request());
+            }
           },
       .rate_worker =
           [this](const Worker& worker, uint32_t) {

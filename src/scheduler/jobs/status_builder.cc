@@ -118,6 +118,9 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
     status.set_record_count(job.record_counts().record_count());
     status.set_rejected_record_count(job.record_counts().rejected_count());
   }
+  if (job.request().has_deduplication() && state == proto::SUCCEEDED) {
+    status.set_dropped_record_count(proto::count_dropped_records(job));
+  }
   if (job.has_stored_input_bytes()) {
     status.set_stored_input_bytes(job.stored_input_bytes());
     status.set_stored_output_bytes(proto::sum_stored_output_bytes(job));

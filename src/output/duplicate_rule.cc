@@ -1,0 +1,136 @@
+#include "output/duplicate_rule.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "proto/record_sizes.h"
+
+namespace rangesort::output {
+namespace {
+
+// Canonical names: those of the key's fields, and those in --unique.
+struct FieldNames {
+  std::vector<std::string> key;
+  std::vector<std::string> unique;
+};
+
+std::string format_extent(const sort::KeyField& field) {
+  return fmt::format("{}:{}", field.offset, field.length);
+}
+
+// A field is given by its name, or as in --key. The canonical form is OFFSET:LENGTH only for a
+// field without a name.
+FieldNames list_fixed_names(const std::string& unique_fields, const sort::RecordLayout& layout) {
+  FieldNames names;
+  const std::vector<sort::KeyField>& fields = layout.get_fields();
+  for (const sort::KeyField& field : fields) {
+    names.key.push_back(field.name.empty() ? format_extent(field) : field.name);
+  }
+  names.unique = absl::StrSplit(unique_fields, ',');
+  for (std::string& name : names.unique) {
+    absl::StripAsciiWhitespace(&name);
+    const auto parsed = sort::parse_field(name, layout.get_record_size(), sort::FieldRole::kKey);
+    if (!parsed.ok()) continue;
+    const auto field = std::ranges::find(fields, format_extent(*parsed), format_extent);
+    if (field != fields.end()) name = names.key[field - fields.begin()];
+  }
+  return names;
+}
+
+// The key decides the types, so --unique may only repeat them.
+Result<FieldNames> list_text_names(const std::string& unique_fields,
+                                   const text::TextFormat& format) {
+  const text::KeyNaming naming = format.get_key_naming();
+  const auto fields = text::parse_key_specification(unique_fields, naming);
+  if (!fields.ok()) {
+    return make_error(StatusCode::kInvalidArgument, "--unique: {}", get_message(fields.status()));
+  }
+  FieldNames names;
+  for (const text::KeyField& field : format.key) {
+    names.key.push_back(text::format_field_name(field, naming));
+  }
+  for (const text::KeyField& field : *fields) {
+    const std::string& name = names.unique.emplace_back(text::format_field_name(field, naming));
+    const size_t index = std::ranges::find(names.key, name) - names.key.begin();
+    if (index < names.key.size() && field.order.type != sort::ValueType::kText &&
+        field.order.type != format.key[index].order.type) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "--unique: field={} has type={} in the key; give only its name", name,
+                        text::get_type_name(format.key[index].order.type));
+    }
+  }
+  return names;
+}
+
+sort::KeyGroups make_groups(const OutputFormat& format, size_t field_count) {
+  sort::KeyGroups groups;
+  for (size_t index = 0; index < field_count; ++index) {
+    if (!format.is_text()) {
+      groups.fixed_size =
+          groups.fixed_size.value_or(0) + format.get_layout().get_fields()[index].length;
+    } else if (const auto& key = format.get_syntax().format.key; field_count < key.size()) {
+      groups.typed_fields.push_back(key[index].order);
+    }
+  }
+  return groups;
+}
+
+}  // namespace
+
+Result<DuplicateRule> DuplicateRule::parse(const proto::Deduplication& options,
+                                           const OutputFormat& format) {
+  DuplicateRule rule;
+  if (options.unique_fields().empty()) {
+    if (options.keeps_last() || !options.skips_identical_records()) {
+      return absl::InvalidArgumentError("--keep needs --unique");
+    }
+    rule.options.set_skips_identical_records(true);
+    rule.keep = Keep::kDistinct;
+    if (!format.is_text()) rule.groups.fixed_size = format.get_layout().get_key_size();
+    return rule;
+  }
+  RS_ASSIGN_OR_RETURN(const FieldNames names,
+                      format.is_text()
+                          ? list_text_names(options.unique_fields(), format.get_syntax().format)
+                          : list_fixed_names(options.unique_fields(), format.get_layout()));
+  const auto leading_names =
+      std::span(names.key).first(std::min(names.key.size(), names.unique.size()));
+  if (!std::ranges::is_permutation(leading_names, names.unique)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--unique {} must name the leading fields of the key, which has fields={}",
+                      options.unique_fields(), fmt::join(names.key, ","));
+  }
+  // Identical records are in one group, so skips_identical_records has no further effect.
+  rule.options.set_unique_fields(fmt::format("{}", fmt::join(leading_names, ",")));
+  rule.options.set_keeps_last(options.keeps_last());
+  rule.groups = make_groups(format, leading_names.size());
+  rule.keep = options.keeps_last() ? Keep::kLast : Keep::kFirst;
+  return rule;
+}
+
+Result<DuplicateRule> DuplicateRule::parse(const proto::Deduplication& options,
+                                           const proto::RecordFormat& format) {
+  RS_ASSIGN_OR_RETURN(const OutputFormat parsed_format, OutputFormat::parse(format));
+  return parse(options, parsed_format);
+}
+
+Status make_dataset_deduplication_error() {
+  return absl::InvalidArgumentError(
+      "a dataset holds every record of its files: pass --unique or --duplicate-records to `read` "
+      "or `dataset export` instead");
+}
+
+Status normalize_deduplication(proto::JobRequest& request) {
+  if (!request.has_deduplication()) return {};
+  if (request.has_dataset() || request.stores_sources()) return make_dataset_deduplication_error();
+  RS_ASSIGN_OR_RETURN(DuplicateRule rule, DuplicateRule::parse(request.deduplication(),
+                                                               proto::make_record_format(request)));
+  *request.mutable_deduplication() = std::move(rule.options);
+  return {};
+}
+
+}  // namespace rangesort::output

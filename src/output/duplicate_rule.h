@@ -1,0 +1,45 @@
+// What --unique, --keep and --duplicate-records mean for one key.
+#pragma once
+
+#include <string_view>
+
+#include "base/status.h"
+#include "output/output_format.h"
+#include "proto/job.pb.h"
+#include "sort/key_groups.h"
+
+namespace rangesort::output {
+
+// Which records of each group remain.
+struct DuplicateRule {
+  enum class Keep {
+    kFirst,
+    kLast,
+    kDistinct,  // The first of each set of byte-identical records.
+  };
+
+  // Return kInvalidArgument unless `options` names leading fields of the key, or skips identical
+  // records.
+  static Result<DuplicateRule> parse(const proto::Deduplication& options,
+                                     const OutputFormat& format);
+  static Result<DuplicateRule> parse(const proto::Deduplication& options,
+                                     const proto::RecordFormat& format);
+
+  // Returns whether two normalized keys, which may be truncated, may be of one group.
+  bool is_same_group(std::string_view left_key, std::string_view right_key) const {
+    return groups.get_group(left_key) == groups.get_group(right_key);
+  }
+
+  proto::Deduplication options;  // Canonical: equal for all spellings.
+  sort::KeyGroups groups;
+  Keep keep = Keep::kFirst;
+};
+
+// Returns kInvalidArgument, which says that a dataset drops no duplicates, and what does.
+Status make_dataset_deduplication_error();
+
+// Makes the deduplication of `request`, if it has one, canonical. Fails as DuplicateRule::parse
+// does, and for a job of a dataset. Requires: its format is resolved.
+Status normalize_deduplication(proto::JobRequest& request);
+
+}  // namespace rangesort::output
