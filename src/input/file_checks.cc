@@ -163,10 +163,10 @@ void check_description_files(const proto::JobRequest& request, InputSelection& s
     const std::string_view extension = get_extension(url);
     const std::string_view stem = url.substr(0, url.size() - extension.size() - 1);
     // Mixed case is that of a temporary copy's random suffix.
-    const bool may_describe = !extension.empty() && !has_mixed_case(extension) &&
-                              remove_compression_extension(url) == url &&
-                              classify_name(url) == NameKind::kData;
-    return may_describe && !get_extension(stem).empty() ? stem : "";
+    const bool may_describe =
+        !extension.empty() && !get_extension(stem).empty() && !has_mixed_case(extension) &&
+        remove_compression_extension(url) == url && classify_name(url) == NameKind::kData;
+    return may_describe ? stem : "";
   };
   for (const proto::InputFile& file : selection.files) subject_sizes[get_subject_url(file.url())];
   for (const proto::InputFile& file : selection.files) {

@@ -7,12 +7,15 @@
 #include <set>
 #include <vector>
 
+#include "base/avx2.h"
+
 namespace rangesort::input {
 namespace {
 
 // Their product, 16 million comparisons, takes about 0.4 ms.
 constexpr size_t kMaxComparedBytes = 16384;
 constexpr size_t kMaxPeriodBytes = 1024;
+constexpr size_t kLaneCount = 32;
 constexpr size_t kMinRecordCount = 16;
 constexpr size_t kMinLineCount = 32;
 constexpr size_t kMinLineBytes = 16;  // Shorter ones may be integers or a run of line feeds.
@@ -24,27 +27,63 @@ constexpr double kMinDeviationCount = 8;
 constexpr double kMinPeakRate = 0.007;
 // True records have a peak of at most their column rate, and those of 1.5 times the size thrice it.
 constexpr double kMinPeakRatio = 2;
+// Well-matching columns require a high peak, most of which this many bytes already show. They take
+// a sixteenth of the time, which matters for many small files.
+constexpr size_t kScreenedBytes = 1024;
+constexpr double kMinScreenedHeight = 0.25;
+constexpr double kScreenedHeightFraction = 0.75;
 
-// Returns the fraction of the first `count` bytes that equal the byte `distance` after them. Counts
-// in lanes of one byte, which the compiler vectorizes. ThreadSanitizer would take over a second for
-// each file, so the loop is exempt, and calls no instrumented function.
-__attribute__((no_sanitize("thread"))) double compute_match_rate(std::string_view head,
-                                                                 size_t distance, size_t count) {
-  const char* const bytes = head.data();
+// Both count the equal bytes among the first `count`, a multiple of kLaneCount.
+RS_AVX2 size_t count_matches_with_avx2(const char* left, const char* right, size_t count) {
   size_t match_count = 0;
-  constexpr size_t kLaneCount = 32;
-  for (size_t offset = 0; offset + kLaneCount <= count;) {
+  for (size_t offset = 0; offset < count; offset += kLaneCount) {
+    match_count += _mm_popcnt_u32(_mm256_movemask_epi8(
+        _mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(left + offset)),
+                          _mm256_loadu_si256(reinterpret_cast<const __m256i*>(right + offset)))));
+  }
+  return match_count;
+}
+
+// Counts in lanes of one byte, which the compiler vectorizes. ThreadSanitizer would take over a
+// second for each file, so the loop is exempt, and calls no instrumented function.
+__attribute__((no_sanitize("thread"))) size_t count_matches(const char* left, const char* right,
+                                                            size_t count) {
+  size_t match_count = 0;
+  for (size_t offset = 0; offset < count;) {
     std::array<uint8_t, kLaneCount> lane_counts{};
     uint8_t* const counts = lane_counts.data();
     const size_t end = std::min(count, offset + UINT8_MAX * kLaneCount);
-    for (; offset + kLaneCount <= end; offset += kLaneCount) {
+    for (; offset < end; offset += kLaneCount) {
       for (size_t lane = 0; lane < kLaneCount; ++lane) {
-        counts[lane] += bytes[offset + lane] == bytes[offset + lane + distance] ? 1 : 0;
+        counts[lane] += left[offset + lane] == right[offset + lane] ? 1 : 0;
       }
     }
     match_count = std::accumulate(lane_counts.begin(), lane_counts.end(), match_count);
   }
-  return static_cast<double>(match_count) / static_cast<double>(count - count % kLaneCount);
+  return match_count;
+}
+
+// Returns the fraction of the first `count` bytes that equal the byte `distance` after them.
+double compute_match_rate(std::string_view head, size_t distance, size_t count) {
+  count -= count % kLaneCount;
+  const auto count_equal_bytes = has_avx2() ? count_matches_with_avx2 : count_matches;
+  return static_cast<double>(count_equal_bytes(head.data(), head.data() + distance, count)) /
+         static_cast<double>(count);
+}
+
+// Returns the match rate at each of `distance_count` distances from `record_size` on. Bytes within
+// one record may repeat for any reason, so only those of different records count.
+std::vector<double> compute_match_rates(std::string_view sample, size_t record_size,
+                                        size_t distance_count, size_t count) {
+  std::vector<double> rates(distance_count);
+  for (size_t index = 0; index < rates.size(); ++index) {
+    rates[index] = compute_match_rate(sample, record_size + index, count);
+  }
+  return rates;
+}
+
+double compute_mean_rate(const std::vector<double>& rates) {
+  return std::reduce(rates.begin(), rates.end()) / static_cast<double>(rates.size());
 }
 
 // Returns the probability that a byte of `rows` equals the one at its offset in another row.
@@ -95,8 +134,7 @@ std::vector<std::string_view> split_lines(std::string_view sample, size_t record
 // A peak must exceed the nearest multiple of `record_size`, at which a cycle of record types has
 // its own.
 std::pair<size_t, double> find_peak(const std::vector<double>& rates, size_t record_size) {
-  const double mean_rate =
-      std::reduce(rates.begin(), rates.end()) / static_cast<double>(rates.size());
+  const double mean_rate = compute_mean_rate(rates);
   std::pair<size_t, double> peak;
   double lowest_rate = 1;
   for (size_t index = 1; index < rates.size(); ++index) {
@@ -136,16 +174,24 @@ std::optional<OtherFraming> find_other_framing(std::string_view head, uint32_t r
   const double base_rate = compute_base_rate(sample);
   const double record_rate = compute_column_rate(std::move(records));
 
-  // Bytes within one record may repeat for any reason, so only those of different records count.
-  std::vector<double> rates(std::min(kMaxPeriodBytes, sample.size() / 4) + 1);
-  const size_t count = std::min(kMaxComparedBytes, sample.size() - record_size - rates.size());
-  for (size_t index = 0; index < rates.size(); ++index) {
-    rates[index] = compute_match_rate(sample, record_size + index, count);
-  }
+  const size_t distance_count = std::min(kMaxPeriodBytes, sample.size() / 4) + 1;
+  const size_t count = std::min(kMaxComparedBytes, sample.size() - record_size - distance_count);
   const double deviation = std::sqrt(base_rate * (1 - base_rate) / static_cast<double>(count));
   const double min_gain = std::max(kMinPeakRate, kMinDeviationCount * deviation);
-  const auto [distance, height] = find_peak(rates, record_size);
-  const bool has_period = height >= std::max(min_gain, kMinPeakRatio * (record_rate - base_rate));
+  const double min_height = std::max(min_gain, kMinPeakRatio * (record_rate - base_rate));
+  const auto may_have_peak = [&] {
+    if (min_height < kMinScreenedHeight || count <= kScreenedBytes) return true;
+    // The start may be a header.
+    const auto rates = compute_match_rates(sample.substr((count - kScreenedBytes) / 2), record_size,
+                                           distance_count, kScreenedBytes);
+    return std::ranges::max(rates) - compute_mean_rate(rates) >=
+           kScreenedHeightFraction * min_height;
+  };
+  const auto [distance, height] =
+      may_have_peak()
+          ? find_peak(compute_match_rates(sample, record_size, distance_count, count), record_size)
+          : std::pair<size_t, double>();
+  const bool has_period = height >= min_height;
 
   const std::vector<std::string_view> lines = split_lines(sample, record_size);
   const bool has_lines = compute_column_rate(lines) >= std::max(record_rate, base_rate) + min_gain;

@@ -49,6 +49,17 @@ TEST(OtherFramingTest, AcceptsACycleOfRecordTypes) {
   EXPECT_TRUE(find_other_framing(join_records(records), 128));
 }
 
+// A quarter of the columns are constant at the wrong size too, so the peak must be high.
+TEST(OtherFramingTest, FindsAHighPeakAfterAnUnstructuredHeader) {
+  std::mt19937 random(1);
+  std::string head(32'000, '\0');
+  for (size_t offset = 0; offset < head.size(); ++offset) {
+    const size_t value = offset % 4 == 0 ? offset % 20 : 20 + offset % 220;
+    head[offset] = static_cast<char>(offset < 1024 ? random() : value);
+  }
+  EXPECT_EQ(find_other_framing(head, 100).value_or(OtherFraming()).period_bytes, 220);
+}
+
 TEST(OtherFramingTest, NamesThePeriodOfAnyConstantByte) {
   for (const uint32_t period_bytes : {24, 96, 99, 101, 108}) {
     const std::string head = join_records(make_records(period_bytes, 1));

@@ -1,6 +1,7 @@
 #include "output/json_document.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
@@ -36,20 +37,18 @@ std::string format_checksum_suffix(std::string_view prefix) {
 
 // The parser buffers all text from the start of one string to the start of the next.
 Status check_token_sizes(std::string_view content) {
-  size_t token_offset = 0;
   bool is_in_string = false;
-  for (size_t offset = 0; offset < content.size(); ++offset) {
-    if (content[offset] == '"') {
-      is_in_string = !is_in_string;
-      token_offset = offset;
-    } else if (is_in_string && content[offset] == '\\') {
-      ++offset;
-    }
-    if (offset - token_offset > kMaxTokenBytes) {
+  for (size_t token_offset = 0, offset = 0; offset < content.size(); ++offset) {
+    offset = std::min(content.find('"', offset), content.size());
+    if (offset - token_offset > kMaxTokenBytes + 1) {
       return make_error(StatusCode::kDataLoss,
                         "the JSON text at offset_bytes={} exceeds max_token_bytes={}", token_offset,
                         kMaxTokenBytes);
     }
+    // An odd number of backslashes escapes the quote. The string's own quote ends the search.
+    if (is_in_string && (offset - content.find_last_not_of('\\', offset - 1)) % 2 == 0) continue;
+    is_in_string = !is_in_string;
+    token_offset = offset;
   }
   return absl::OkStatus();
 }
@@ -171,12 +170,18 @@ OutputJson encode_bytes(const std::string& bytes) {
   return {{"hex", absl::BytesToHexString(bytes)}};
 }
 
-std::string format_checksum(uint64_t checksum) { return fmt::format("{:016x}", checksum); }
+std::string format_checksum(uint64_t checksum) {
+  return absl::StrCat(absl::Hex(checksum, absl::kZeroPad16));
+}
 
 bool needs_no_escapes(std::string_view bytes) {
-  return std::ranges::all_of(bytes, [](char character) {
-    return character >= ' ' && character <= '~' && character != '"' && character != '\\';
-  });
+  // Without an early exit, the compiler vectorizes the loop.
+  uint8_t needs_escape = 0;
+  for (const char character : bytes) {
+    needs_escape |= static_cast<uint8_t>(character < ' ' || character > '~' || character == '"' ||
+                                         character == '\\');
+  }
+  return needs_escape == 0;
 }
 
 void ObjectWriter::start_member(std::string_view name) {

@@ -3,9 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
+#include <mutex>
 #include <tuple>
 
+#include "base/parallel.h"
+#include "base/sizes.h"
 #include "provenance/content_digest.h"
 #include "provenance/legacy_digest.h"
 
@@ -18,28 +22,35 @@ constexpr size_t kMaxRareKeyCount = 64;
 constexpr size_t kCommonKeyCandidateCount = 4;
 // See list_postings, and journal/month-benchmark.md.
 constexpr size_t kMinSkippedGroupRatio = 16;
+// The filter of 100,000 sources exceeds the processor's caches, so threads overlap its misses.
+constexpr size_t kSourcesPerBatch = 2048;
+constexpr size_t kMaxThreadCount = 8;
 
-// Finds the hashes that are added twice, and at most one in eight of the others.
+// Finds the hashes that are added twice, and at most one in eight of the others. add_hash is
+// thread-safe, and the order of the calls does not matter.
 class RepeatedHashFilter {
  public:
   explicit RepeatedHashFilter(size_t hash_count)
       : mask_(std::bit_ceil(kSlotsPerHash * hash_count) - 1), slots_(mask_ / kSlotsPerWord + 1) {}
 
   void add_hash(uint32_t hash) {
-    uint64_t& word = slots_[(hash & mask_) / kSlotsPerWord];
+    std::atomic<uint64_t>& word = slots_[get_word_index(hash)];
     const uint64_t seen_bit = uint64_t{1} << (hash % kSlotsPerWord);
-    word |= seen_bit | (word & seen_bit) << kSlotsPerWord;
+    if ((word.fetch_or(seen_bit) & seen_bit) != 0) word |= seen_bit << kSlotsPerWord;
   }
+  void prefetch_hash(uint32_t hash) const { __builtin_prefetch(&slots_[get_word_index(hash)]); }
   bool may_repeat(uint32_t hash) const {
-    return (slots_[(hash & mask_) / kSlotsPerWord] >> (kSlotsPerWord + hash % kSlotsPerWord)) & 1;
+    return (slots_[get_word_index(hash)] >> (kSlotsPerWord + hash % kSlotsPerWord)) & 1;
   }
 
  private:
   static constexpr size_t kSlotsPerHash = 8;
   static constexpr size_t kSlotsPerWord = 32;  // The low half is "seen", the high one "repeated".
 
+  size_t get_word_index(uint32_t hash) const { return (hash & mask_) / kSlotsPerWord; }
+
   const size_t mask_;
-  std::vector<uint64_t> slots_;
+  std::vector<std::atomic<uint64_t>> slots_;
 };
 
 class SourceMatcher {
@@ -117,26 +128,35 @@ class SourceMatcher {
     });
   }
 
+  // Calls `visit` on several threads, for each rank from `first_rank` on.
   void visit_keys(uint32_t first_rank, const auto& visit) const {
-    std::vector<IndexKey> keys;
-    for (uint32_t rank = first_rank; rank < ranked_indexes_.size(); ++rank) {
-      compute_index_keys(get_file(ranked_indexes_[rank]), keys);
-      visit(rank, keys);
-    }
+    const size_t batch_count =
+        divide_rounding_up(ranked_indexes_.size() - first_rank, kSourcesPerBatch);
+    const auto visit_batch = [&](size_t batch_index, size_t) {
+      const size_t start_rank = first_rank + batch_index * kSourcesPerBatch;
+      const size_t end_rank = std::min(ranked_indexes_.size(), start_rank + kSourcesPerBatch);
+      std::vector<IndexKey> keys;
+      for (auto rank = static_cast<uint32_t>(start_rank); rank < end_rank; ++rank) {
+        compute_index_keys(get_file(ranked_indexes_[rank]), keys);
+        visit(rank, keys);
+      }
+      return Status();
+    };
+    run_in_parallel(batch_count, kMaxThreadCount, visit_batch).IgnoreError();
   }
 
-  // Returns the postings of the keys that may repeat, in order of rank, one for each key of a
-  // source.
+  // Returns the postings of the keys that may repeat, in any order, one for each key of a source.
   std::vector<Posting> list_postings() const {
     // A key of the first group matters only if a later group has it. If those are small, as a late
     // file is beside its night, their keys alone make the filter, and all count as repeated.
     uint32_t first_rank = 0;
     while (get_group(first_rank) == get_group(0)) ++first_rank;
     if (first_rank < kMinSkippedGroupRatio * (ranked_indexes_.size() - first_rank)) first_rank = 0;
-    size_t key_count = 0;
+    std::atomic<size_t> key_count = 0;
     visit_keys(first_rank, [&](uint32_t, const auto& keys) { key_count += keys.size(); });
-    RepeatedHashFilter filter(first_rank == 0 ? key_count : kMinSkippedGroupRatio * key_count);
+    RepeatedHashFilter filter((first_rank == 0 ? 1 : kMinSkippedGroupRatio) * key_count);
     visit_keys(first_rank, [&](uint32_t, const std::vector<IndexKey>& keys) {
+      for (const IndexKey& key : keys) filter.prefetch_hash(key.hash);
       for (const IndexKey& key : keys) {
         filter.add_hash(key.hash);
         if (first_rank > 0) filter.add_hash(key.hash);
@@ -144,6 +164,7 @@ class SourceMatcher {
     });
     std::vector<Posting> postings;
     postings.reserve(key_count);  // Unused capacity takes no memory, unlike doubling.
+    std::mutex postings_mutex;
     visit_keys(0, [&](uint32_t rank, std::vector<IndexKey>& keys) {
       // Without a branch, the cache misses of one source overlap.
       auto end = keys.begin();
@@ -154,6 +175,7 @@ class SourceMatcher {
       std::ranges::sort(keys.begin(), end, {}, &IndexKey::hash);
       end = std::unique(keys.begin(), end,
                         [](IndexKey left, IndexKey right) { return left.hash == right.hash; });
+      const std::lock_guard lock(postings_mutex);
       for (const IndexKey& key : std::span(keys.begin(), end)) {
         postings.push_back({key.hash, rank, key.is_weak});
       }

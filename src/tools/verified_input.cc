@@ -1,5 +1,7 @@
 #include "tools/verified_input.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <iterator>
 #include <string>
@@ -189,7 +191,8 @@ std::vector<bool> find_skipped_files(const VerifiedInput& input,
     if (!file.sorted_output_url().empty()) return Kind::kRange;
     return input.copy_urls.contains(file.url()) ? Kind::kCopy : Kind::kSource;
   };
-  std::set<std::pair<uint64_t, uint64_t>> contents = input.inherited_contents;
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> contents(input.inherited_contents.begin(),
+                                                              input.inherited_contents.end());
   for (const Kind kind : {Kind::kRange, Kind::kSource, Kind::kCopy}) {
     const bool is_skippable =
         kind == Kind::kCopy || (kind == Kind::kSource && input.skips_duplicates);
@@ -316,7 +319,8 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(keep_outage(list.status()));
   if (!list.ok()) list = output::InputList();  // The check of the sources reports it.
-  VerifiedInput input{.skips_duplicates = list->options.duplicate_files() != proto::DUPLICATES_KEEP,
+  VerifiedInput input{.has_compared_sources = list->provenance.has_value(),
+                      .skips_duplicates = list->options.duplicate_files() != proto::DUPLICATES_KEEP,
                       .copy_urls = list_copy_urls(*list)};
   add_checksums(options.output_url, manifest, input.source_checksums);
   RS_RETURN_IF_ERROR(add_excluded_outputs(options.output_url, *list, input));

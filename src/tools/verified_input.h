@@ -20,7 +20,9 @@ namespace rangesort::tools {
 struct VerifiedInput {
   std::vector<OptionalFile> files;
   bool has_whole_checksum = true;  // False if an absent file has no recorded checksum.
-  bool skips_duplicates = false;   // A file with the content of another one does not count.
+  // The input list was read, and shows that its job has compared all sources with each other.
+  bool has_compared_sources = false;
+  bool skips_duplicates = false;  // A file with the content of another one does not count.
   // The URLs that the job skipped as copies, and did not sort.
   std::set<std::string> copy_urls;
   // The record count and the identity checksum of each source of the earlier outputs among `files`.

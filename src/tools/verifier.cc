@@ -133,7 +133,7 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
     return is_absent[index] ? proto::InputFile() : file;
   };
   const proto::RecordFormat format = output::make_record_format(manifest);
-  VerifiedInput input;
+  VerifiedInput input{.has_compared_sources = listed_files->provenance.has_value()};
   RS_ASSIGN_OR_RETURN(input.files, pin_files(listed_files->files, pin_input, report));
   for (size_t index = 0; index < is_absent.size(); ++index) {
     if (!is_absent[index]) continue;
@@ -365,7 +365,9 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
     }
   }
   RS_ASSIGN_OR_RETURN(const VerifiedInput input, pin_inputs(options, *manifest, report));
-  RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
+  if (!input.has_compared_sources) {
+    RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
+  }
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(
       record_problem(output::check_rejected_file(options.output_url, manifest->rejected), report));
