@@ -105,6 +105,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [record-frames](record-frames.md): zstd frames from record-aware matches.
 - [key-lookup](key-lookup.md): finding a key or a shard without an index.
 - [python-client](python-client.md): the Python package is a client of `rangesort read`.
+- [command-times](command-times.md): every command beside release 1.2; the pipe to Python, and 100,000 small files.
 - [merged-reads](merged-reads.md): several outputs as one, and typed rows.
 
 ## Operations

@@ -307,7 +307,7 @@ class SortedOutput:
                     marks_changes: bool = False) -> tuple[dict[str, Any], Iterator[bytes]]:
         """The constructor has compared the outputs' sources, and has issued their warnings."""
         options = ["--duplicate-files=keep", "--no-warnings", "--pad-hex", "--no-header",
-                   *self._options, *self._format_selection(selection), *options,
+                   "--splice-output", *self._options, *self._format_selection(selection), *options,
                    *(["--mark-changes"] if marks_changes else [])]
         urls = self._pinned_urls
         if self._shard_arguments and selection.shard is not None:

@@ -59,6 +59,7 @@ struct ReadOptions {
   bool is_strict = false;
   bool skips_warnings = false;
   bool pads_hex = false;
+  bool splices_output = false;
   bool reports_table = false;
   bool marks_changes = false;
 };

@@ -75,6 +75,13 @@ void declare_client_program_options(OptionSet& set, ReadOptions& read, CLI::Opti
       ->group(group);
   set.add_flag("--pad-hex", "Short hex matches padding with spaces too", read.pads_hex)
       ->group(group);
+  // Doubles the throughput of a pipe. Off by default: a reader that splices the pages onward would
+  // pass on later records in their place. Enable for one that calls read. Measurements:
+  // journal/command-times.md.
+  set.add_flag("--splice-output", "Faster raw records for a pipe whose reader only calls read(2)",
+               read.splices_output)
+      ->needs(descriptor)
+      ->group(group);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <unistd.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/splice_writer.h"
 #include "monitoring/status_json.h"
 #include "output/columns.h"
 #include "output/deduplicated_read.h"
@@ -72,10 +73,13 @@ Status RecordPrinter::print_raw_records() const {
   const auto write_header = [&] {
     return header.empty() ? Status() : console::write_output(std::exchange(header, {}));
   };
+  SpliceWriter splice_writer;
   RS_RETURN_IF_ERROR(read_chunks(encoding, [&](const output::RecordChunk& chunk) {
     RS_RETURN_IF_ERROR(write_header());
-    const std::span<const std::byte> records = chunk.records;
-    return console::write_output({reinterpret_cast<const char*>(records.data()), records.size()});
+    const std::string_view records(reinterpret_cast<const char*>(chunk.records.data()),
+                                   chunk.records.size());
+    return options_.splices_output ? splice_writer.write_output(records)
+                                   : console::write_output(records);
   }));
   return write_header();
 }

@@ -1,9 +1,11 @@
 """The Python package ends each of its child processes, and never takes a failure for the end."""
 
+import fcntl
 import os
 import signal
 import subprocess
 import sys
+import termios
 from pathlib import Path
 
 import numpy as np
@@ -51,6 +53,27 @@ def test_dropped_iterator_leaves_no_child_and_no_descriptor(output, read_count):
         next(records)
     del records
     assert list_child_ids() == child_ids and os.listdir("/proc/self/fd") == descriptors
+
+
+def make_splicing_command(job):
+    return [BINARY, "read", "--status-fd=2", "--splice-output", get_output_url(job)]
+
+
+def test_spliced_records_in_a_full_pipe_are_not_overwritten(cluster, job):
+    with subprocess.Popen(make_splicing_command(job), stdout=subprocess.PIPE, bufsize=0,
+                          stderr=subprocess.DEVNULL, env=cluster.environment) as child:
+        first_byte = child.stdout.read(1)
+        pipe_bytes = fcntl.fcntl(child.stdout, fcntl.F_GETPIPE_SZ)
+        wait_until(lambda: int.from_bytes(fcntl.ioctl(child.stdout, termios.FIONREAD, bytes(4)),
+                                          sys.byteorder) > pipe_bytes // 2, "a full pipe")
+        assert first_byte + child.stdout.readall() == sort_records(job.records, KEY).tobytes()
+    assert child.returncode == 0
+
+
+def test_spliced_output_may_be_a_file(cluster, job, tmp_path):
+    with open(tmp_path / "records", "wb") as file:
+        subprocess.run(make_splicing_command(job), stdout=file, check=True, env=cluster.environment)
+    assert (tmp_path / "records").read_bytes() == sort_records(job.records, KEY).tobytes()
 
 
 def test_lookup_ends_its_child_before_it_is_iterated(output, job):
