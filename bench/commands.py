@@ -1,96 +1,124 @@
 #!/usr/bin/env python3
-"""Times `generate`, `verify`, `read` and the lookup of one parcel with a cold page cache, beside
-the storage's speed, and `sort` on 1 MB.
+"""Times `sort`, `dataset sync`, `read`, `verify` and the Python reader on one machine.
 
-Example: bench/commands.py --size 20GB
+Each --checkout has a program in build/ and a package in python/. The inputs stay in DIRECTORY for
+the next call, and are in the page cache. `one_read` copies the output's files from the disk into
+memory, which is the least that a commit's read can cost. Run this with a Python that has NumPy and
+pyarrow, such as build-tools/arrow/bin/python.
+
+Example: bench/commands.py --checkout old=../old --checkout new=. --directory /mnt/bench
 """
 
 import argparse
-import dataclasses
-import random
+import itertools
+import json
+import os
+import shutil
+import statistics
 import subprocess
-import tempfile
+import sys
 import time
 from pathlib import Path
+from typing import Any
 
-from dataset import Run, generate_dataset
-from figures import Figures, print_table
-from machine import prepare_cache, run_command
-from peers import measure_floor
-from run import BUILD_DIRECTORY
-from workloads import GB, WORKLOADS, Workload, parse_size
+from figures import Figures, load_results, print_table, save_result
+from machine import Command, divide_file, has_datasets, list_files, prepare_cache, run_command
 
-LOOKUP_COUNT = 20
-
-
-def time_command(*command: object) -> float:
-    start_seconds = time.monotonic()
-    subprocess.run([str(part) for part in command], check=True, stdout=subprocess.DEVNULL,
-                   stderr=subprocess.DEVNULL)
-    return time.monotonic() - start_seconds
+PARTITION = "2027-01-01"
+# By name: the size, the file count unless `generate` chooses it, and the runs in each round.
+CASES = {"1MB": ("1MB", None, 5), "1GB": ("1GB", None, 1), "20GB": ("20GB", None, 1),
+         "files": ("1GB", 100_000, 1)}
+MAX_COUNT_FOR_READ_RECORDS = 10**7
+PYTHON_READERS = {
+    "records": "sum(1 for _ in output.read_records())",
+    "arrays": "sum(map(len, output.read_arrays()))",
+    "batches": "sum(map(len, output.read_batches()))"}
 
 
-def time_sort(binary: Path, run: Run) -> float:
-    return time_command(binary, "sort", "--input", run.dataset.directory, "--stable",
-                        "--output", run.output_directory, "--key", run.dataset.key)
+def generate_input(binary: Path, directory: Path, size: str, file_count: int | None) -> Any:
+    """Returns the summary of `generate`."""
+    summary_path = directory / "input.json"
+    if not summary_path.exists():
+        partition_directory = directory / "input" / PARTITION
+        shutil.rmtree(partition_directory, ignore_errors=True)
+        summary = json.loads(run_command([binary, "generate", "--json", "--size", size,
+                                          "--output", partition_directory]))
+        if file_count:
+            part_bytes = summary["record_count"] // file_count * summary["record_size"]
+            for path in list_files(partition_directory):
+                divide_file(path, part_bytes, is_compressed=False)
+        summary_path.write_text(json.dumps(summary))
+    return json.loads(summary_path.read_text())
 
 
-def time_lookup(binary: Path, run: Run, generator: random.Random) -> float:
-    """Looks up the parcel of a random record."""
-    path = generator.choice(sorted(run.output_directory.glob("part-*")))
-    start, length = map(int, run.dataset.key.split(",")[0].rpartition("=")[2].split(":")[:2])
-    with open(path, "rb") as file:
-        file.seek(generator.randrange(start, path.stat().st_size, run.dataset.record_size))
-        parcel_id = file.read(length).decode()
-    prepare_cache(run.output_directory, "cold")
-    start_seconds = time.monotonic()
-    scans = run_command([binary, "read", run.output_directory, "--prefix", parcel_id,
-                         "--format", "csv"])
-    if parcel_id not in scans:
-        raise RuntimeError(f"the lookup did not find parcel_id={parcel_id}")
-    return time.monotonic() - start_seconds
+def measure_commands(checkout: Path, directory: Path, summary: Any) -> Figures:
+    binary, work_directory = checkout / "build/rangesort", directory / "work"
+    output, dataset = work_directory / "output", work_directory / "dataset"
+    environment = {**os.environ, "RANGESORT_BINARY": str(binary),
+                   "PYTHONPATH": str(checkout / "python")}
+    figures: Figures = {}
 
+    def measure(name: str, command: Command, **options: Any) -> str:
+        start_seconds = time.monotonic()
+        text = run_command(command, env=environment, **options)
+        figures[name] = time.monotonic() - start_seconds
+        return text
 
-def measure_commands(binary: Path, workload: Workload, directory: Path) -> Figures:
-    start_seconds = time.monotonic()
-    run = Run(workload, generate_dataset(workload, directory / "input", binary), directory)
-    figures = {"generate_seconds": time.monotonic() - start_seconds}
-    with tempfile.TemporaryDirectory(dir=directory) as floor_directory:
-        floor_run = dataclasses.replace(run, directory=Path(floor_directory))
-        floor_run.scratch_directory.mkdir()
-        floor = measure_floor(floor_run, "mixed")
-    figures["storage_write_seconds"] = floor["reduce_seconds"]
-    figures["storage_read_seconds"] = floor["map_seconds"]
-    time_sort(binary, run)
-    for command in ("verify", "read"):
-        prepare_cache(directory, "cold")
-        figures[f"{command}_seconds"] = time_command(binary, command, run.output_directory)
-    generator = random.Random(workload.seed)
-    figures["slowest_lookup_ms"] = 1000 * max(
-        time_lookup(binary, run, generator) for _ in range(LOOKUP_COUNT))
-    small = dataclasses.replace(workload, size=10**6)
-    small_run = Run(small, generate_dataset(small, directory / "small/input", binary),
-                    directory / "small")
-    figures["sort_1_mb_ms"] = 1000 * time_sort(binary, small_run)
-    run_command([binary, "verify", small_run.output_directory])
+    def measure_verify(name: str, url: Path, *options: str) -> None:
+        verification = json.loads(measure(name, [binary, "verify", "--json", url, *options]))
+        if verification["record_count"] != summary["record_count"]:
+            raise RuntimeError(f"verification={verification} differs from the input: {summary}")
+
+    shutil.rmtree(work_directory, ignore_errors=True)
+    work_directory.mkdir()
+    prepare_cache(directory / "input", "warm")
+    job_options = ["--key", summary["key"], "--stable"]
+    measure("sort", [binary, "sort", "--input", directory / "input" / PARTITION,
+                     "--output", output, *job_options])
+    prepare_cache(output, "cold")
+    figures["one_read"] = prepare_cache(output, "warm")
+    measure("read", [binary, "read", output], stdout=subprocess.DEVNULL)
+    measure_verify("verify", output)
+    for name, expression in PYTHON_READERS.items():
+        if name != "records" or summary["record_count"] <= MAX_COUNT_FOR_READ_RECORDS:
+            measure(name, [sys.executable, "-c", "import rangesort, sys; "
+                           "output = rangesort.SortedOutput(sys.argv[1]); "
+                           f"assert {expression} == {summary['record_count']}", output])
+    shutil.rmtree(output)
+    if has_datasets(binary):
+        prepare_cache(directory / "input", "warm")
+        for name in ("sync", "idle_sync"):
+            measure(name, [binary, "dataset", "sync", "--input", directory / "input/{partition}",
+                           "--output", dataset, *job_options])
+        prepare_cache(dataset, "warm")
+        measure("read_dataset", [binary, "read", dataset], stdout=subprocess.DEVNULL)
+        measure_verify("verify_dataset", dataset)
+    shutil.rmtree(work_directory)
     return figures
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "rangesort")
-    parser.add_argument("--size", type=parse_size, default=20 * GB)
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--directory", type=Path, help="needs three times SIZE of free space")
-    arguments = parser.parse_args()
-    rounds = []
-    for seed in range(arguments.repeats):
-        workload = dataclasses.replace(WORKLOADS["scan-events"], size=arguments.size, seed=seed)
-        with tempfile.TemporaryDirectory(prefix="rangesort-bench-",
-                                         dir=arguments.directory) as directory:
-            rounds.append(measure_commands(arguments.binary.resolve(), workload, Path(directory)))
-    print_table({"rangesort": rounds})
+    add = parser.add_argument
+    add("--checkout", type=lambda text: text.split("=", 1), action="append", required=True,
+        metavar="NAME=DIRECTORY", help="repeat to alternate; the last generates the input")
+    add("--directory", type=Path, required=True, help="needs 50 GB of free space")
+    add("--case", choices=CASES, action="append")
+    add("--rounds", type=int, default=3)
+    add("--results", type=Path, metavar="FILE", help="accumulates the runs of several calls")
+    options = parser.parse_args()
+    checkouts = {name: Path(path).resolve() for name, path in options.checkout}
+    summaries = {case: generate_input([*checkouts.values()][-1] / "build/rangesort",
+                                      options.directory / case, *CASES[case][:2])
+                 for case in options.case or CASES}
+    results = load_results(options.results)
+    for _, case, name in itertools.product(range(options.rounds), summaries, checkouts):
+        runs = [measure_commands(checkouts[name], options.directory / case, summaries[case])
+                for _ in range(CASES[case][2])]
+        save_result(results, options.results, f"{case} {name}", {
+            figure: statistics.median(run[figure] for run in runs) for figure in runs[0]})
+    print_table(dict(sorted(results.items())), precision=3)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Control and measurement of the local machine: limits, page cache, processes."""
 
 import contextlib
+import gzip
 import os
 import re
 import resource
@@ -21,7 +22,8 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 def run_command(command: Command, **options: Any) -> str:
     """Returns the standard output. Raises RuntimeError if the exit status is not 0."""
-    result = subprocess.run([str(part) for part in command], capture_output=True, text=True,
+    options.setdefault("stdout", subprocess.PIPE)
+    result = subprocess.run([str(part) for part in command], stderr=subprocess.PIPE, text=True,
                             **options)
     if result.returncode != 0:
         raise RuntimeError(f"{command[0]} exited with status {result.returncode}:\n"
@@ -56,8 +58,21 @@ def build_tool(name: str) -> Path:
     return program
 
 
+def has_datasets(binary: Path | str) -> bool:
+    """Releases before 2.0 lack the command `dataset`."""
+    return "\n  dataset " in run_command([binary, "--help"])
+
+
 def list_files(directory: Path) -> list[Path]:
     return [Path(parent, name) for parent, _, names in os.walk(directory) for name in names]
+
+
+def divide_file(path: Path, part_bytes: int, is_compressed: bool) -> None:
+    with open(path, "rb") as file:
+        for index, part in enumerate(iter(lambda: file.read(part_bytes), b"")):
+            part_path = path.with_name(f"{path.stem}-{index:05}.dat{'.gz' * is_compressed}")
+            part_path.write_bytes(gzip.compress(part, 6) if is_compressed else part)
+    path.unlink()
 
 
 def measure_disk_usage(directory: Path) -> int:
@@ -68,8 +83,11 @@ def measure_disk_usage(directory: Path) -> int:
     return size_bytes
 
 
-def prepare_cache(directory: Path, cache: str) -> None:
-    """Evicts the files from the page cache if `cache` is "cold", and otherwise loads them."""
+def prepare_cache(directory: Path, cache: str) -> float:
+    """Evicts the files from the page cache if `cache` is "cold", and otherwise loads them.
+
+    Returns the seconds that this took.
+    """
     def prepare_file(path: Path) -> None:
         with open(path, "rb", buffering=0) as file:
             if cache == "cold":
@@ -79,8 +97,10 @@ def prepare_cache(directory: Path, cache: str) -> None:
                     pass
 
     run_command(["sync", "--file-system", directory])
+    start_seconds = time.monotonic()
     with ThreadPoolExecutor() as executor:
         list(executor.map(prepare_file, list_files(directory)))
+    return time.monotonic() - start_seconds
 
 
 @contextlib.contextmanager

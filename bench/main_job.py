@@ -11,7 +11,6 @@ Example: bench/main_job.py --build old=bin/old --build new=build/rangesort \\
 
 import argparse
 import contextlib
-import gzip
 import itertools
 import json
 import os
@@ -30,7 +29,7 @@ from typing import Any
 from cluster.job import compute_phase_intervals
 from cluster.usage import call_periodically, read_cpu_counters, read_process_cpu_seconds
 from figures import Figures, print_table
-from machine import list_files, run_command, start_process
+from machine import divide_file, has_datasets, list_files, run_command, start_process
 from time_profile import Counters, Job, print_time_profile
 from workloads import GB
 
@@ -55,7 +54,8 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
     add("--workers", type=int, default=len(os.sched_getaffinity(0)))
     add("--fault", choices=["none", "kill"], action="append",
         help="kill also deletes the worker's scratch, in the reduce phase; repeat to alternate")
-    add("--dataset", action="store_true", help="runs `dataset sync` instead of `submit`")
+    add("--dataset", action="store_true", help="runs `dataset sync` instead of `submit`, in the "
+        "builds that have it")
     add("--corrections", choices=["retract", "rebuild"], action="append",
         help="with --dataset: retract stores a source column; repeat to alternate")
     add("--rounds", type=int, default=3)
@@ -100,14 +100,6 @@ def start_store(directory: Path, stack: contextlib.ExitStack, address: str = "")
     return store.pid
 
 
-def divide_file(path: Path, part_bytes: int, is_compressed: bool) -> None:
-    with open(path, "rb") as file:
-        for index, part in enumerate(iter(lambda: file.read(part_bytes), b"")):
-            part_path = path.with_name(f"{path.stem}-{index:05}.dat{'.gz' * is_compressed}")
-            part_path.write_bytes(gzip.compress(part, 6) if is_compressed else part)
-    path.unlink()
-
-
 def upload_input(options: argparse.Namespace) -> dict[str, Any]:
     """Returns the summary of `generate`, with the input's `prefix` in the store."""
     name = f"{options.distribution}-{options.size}-{options.case}"
@@ -142,7 +134,7 @@ class Cluster(contextlib.ExitStack):
         super().__init__()
         self.samples: list[Counters] = []
         self._options = options
-        self._binary = binary
+        self.binary = binary
         self._store_process_id = store_process_id
         self._directory = options.directory / "cluster"
         self._address, self._http_address = find_free_address(), find_free_address()
@@ -165,7 +157,7 @@ class Cluster(contextlib.ExitStack):
 
     def call_client(self, *arguments: object) -> Any:
         return json.loads(run_command(
-            [self._binary, *arguments, "--coordinator", self._address, "--json"]))
+            [self.binary, *arguments, "--coordinator", self._address, "--json"]))
 
     def list_worker_ids(self) -> list[str]:
         with contextlib.suppress(RuntimeError):
@@ -198,15 +190,16 @@ class Cluster(contextlib.ExitStack):
 
     def _start_node(self, *arguments: object) -> None:
         self._processes.append(self.enter_context(start_process(
-            [self._binary, *arguments], self._directory / f"{len(self._processes)}.log")))
+            [self.binary, *arguments], self._directory / f"{len(self._processes)}.log")))
 
 
 def measure_job(options: argparse.Namespace, cluster: Cluster, summary: dict[str, Any],
                 fault: str, job_options: list[str]) -> Job:
     # MinIO caches listings, so a deleted prefix is not used again.
     output_prefix = f"scans/sorted-{time.time_ns()}"
-    command = [*(["dataset", "sync"] if options.dataset else ["submit"]), "--input",
-               f"s3://{summary['prefix']}/{'{partition}' if options.dataset else PARTITION}",
+    is_sync = options.dataset and has_datasets(cluster.binary)
+    command = [*(["dataset", "sync"] if is_sync else ["submit"]), "--input",
+               f"s3://{summary['prefix']}/{'{partition}' if is_sync else PARTITION}",
                "--output", f"s3://{output_prefix}", "--key", summary["key"], "--stable",
                "--record-size", summary["record_size"],
                "--compression", "zstd" if options.case == "gzip" else "none", *job_options]

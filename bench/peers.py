@@ -1,23 +1,26 @@
 """Measures the two-copy floor, Spark and DuckDB. Each time includes making the output durable.
 
-The sorts get the cores of the run and the total memory of rangesort's workers. They read the
-`text` distribution and do not sort stably.
+The sorts get the cores of the run and the total memory of rangesort's workers. They do not sort
+stably. They read the `text` distribution or, from a dataset with compressed files, lines that end
+with LF, and then write zstd.
 """
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import threading
 import time
 from pathlib import Path
 
-from dataset import Run
-from machine import (build_tool, get_session_cpu_seconds, list_files, read_session_stats,
+from dataset import Run, list_key_bytes
+from machine import (Command, build_tool, get_session_cpu_seconds, list_files, read_session_stats,
                      run_command, start_process, time_commands)
 from workloads import MIB
 
 PACKAGES = ("pyspark=4.1.2", "openjdk=21", "duckdb-cli=1.5.1")
+CSV_DIALECT = r"header false, delim '\t', quote '', escape ''"
 SPARK_RESERVED_MIB = 300
 SPARK_SPLIT_BYTES = 64 * 10**6
 
@@ -39,21 +42,35 @@ def quote_sql(path: Path) -> str:
     return "'" + str(path).replace("'", "''") + "'"
 
 
+def make_duckdb_command(prefix: Path, script: str) -> Command:
+    return [prefix / "bin/duckdb", "-bail", "-c",
+            f"SET autoinstall_known_extensions = false; {script}"]
+
+
+def convert_parquet_to_lines(prefix: Path, parquet_path: Path, path: Path) -> None:
+    run_command(make_duckdb_command(prefix, f"""
+        COPY (FROM {quote_sql(parquet_path)}) TO {quote_sql(path)} (format csv, {CSV_DIALECT})"""))
+
+
 def measure_duckdb(run: Run, prefix: Path) -> dict[str, float]:
     run.output_directory.mkdir()
-    output_path = run.output_directory / "sorted.txt"
-    dialect = r"header false, delimiter '\t', quote '', escape '', new_line '\r\n'"
+    if run.dataset.compressed_directory:
+        dialect, name, output_format = CSV_DIALECT, "sorted.parquet", "parquet, compression zstd"
+    else:
+        dialect, name = rf"{CSV_DIALECT}, new_line '\r\n'", "sorted.txt"
+        output_format = f"csv, {dialect}"
+    output_path = run.output_directory / name
+    read_options = re.sub(r"([a-z]) ", r"\1 = ", dialect)
     script = f"""
-        SET autoinstall_known_extensions = false;
         SET threads = {len(os.sched_getaffinity(0))};
         SET memory_limit = '{run.workload.workers * run.workload.memory // MIB}MiB';
         SET temp_directory = {quote_sql(run.scratch_directory)};
         CREATE VIEW lines AS FROM read_csv(
-            {quote_sql(run.dataset.directory / "*")}, auto_detect = false, header = false,
-            columns = {{line: 'VARCHAR'}}, sep = '\\t', quote = '', escape = '',
-            new_line = '\\r\\n');
-        COPY (FROM lines ORDER BY line[:10]) TO {quote_sql(output_path)} (format csv, {dialect});"""
-    return time_commands([prefix / "bin/duckdb", "-bail", "-c", script], ["sync", output_path])
+            {quote_sql(run.dataset.input_directory / "*")}, auto_detect = false,
+            columns = {{line: 'VARCHAR'}}, {read_options});
+        COPY (FROM lines ORDER BY line[:{len(list_key_bytes(run.dataset.key))}])
+            TO {quote_sql(output_path)} (format {output_format});"""
+    return time_commands(make_duckdb_command(prefix, script), ["sync", output_path])
 
 
 def make_spark_settings(run: Run, executor_count: int) -> dict[str, object]:
@@ -63,6 +80,7 @@ def make_spark_settings(run: Run, executor_count: int) -> dict[str, object]:
     # Half of each heap is sort memory. The rest keeps garbage collection cheap.
     heap_mib = 2 * run.workload.workers * run.workload.memory // MIB // jvm_count
     heap_mib += SPARK_RESERVED_MIB
+    compresses = str(bool(run.dataset.compressed_directory)).lower()
     role = "executor" if executor_count else "driver"
     return {
         "master": (f"local-cluster[{executor_count},{cores_per_jvm},{heap_mib}]"
@@ -77,9 +95,9 @@ def make_spark_settings(run: Run, executor_count: int) -> dict[str, object]:
         "log.level": "WARN",
         "locality.wait": 0,
         "buffer.size": MIB,
-        # The records do not compress.
-        "shuffle.compress": "false",
-        "shuffle.spill.compress": "false",
+        # The `text` distribution does not compress.
+        "shuffle.compress": compresses,
+        "shuffle.spill.compress": compresses,
         "shuffle.file.buffer": "256k",
         # Retries delay the detection of a lost executor.
         "shuffle.io.maxRetries": 0,
@@ -117,8 +135,9 @@ def measure_spark(run: Run, prefix: Path, log_path: Path, uses_executors: bool,
     command = [spark_home / "bin/spark-submit",
                *(f"--conf=spark.{name}={value}"
                  for name, value in make_spark_settings(run, executor_count).items()),
-               Path(__file__).with_name("spark_job.py"), run.dataset.directory,
-               run.output_directory, executor_count]
+               Path(__file__).with_name("spark_job.py"), run.dataset.input_directory,
+               run.output_directory, executor_count,
+               "zstd" if run.dataset.compressed_directory else "none"]
     with start_process(command, log_path, env=environment, stdout=subprocess.PIPE) as spark:
         assert spark.stdout
         if "ready\n" not in spark.stdout:

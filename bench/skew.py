@@ -28,6 +28,7 @@ from pathlib import Path
 from unittest import mock
 
 from dataset import Dataset, Run, generate_dataset, verify_output
+from figures import Figures
 from local_cluster import LocalCluster
 from machine import get_child_cpu_seconds, limit_memory, prepare_cache
 from workloads import GB, MIB, Fault, Workload, parse_size
@@ -44,14 +45,13 @@ PARTS = ["distributions", "stability", "small-files", "map-merge", "scaling"]
 MAX_RANGE_OVER_MEAN = 1.1
 MIN_BALANCED_RECORD_COUNT = 10_000
 MAX_TIME_RATIO = 1.25
+MAX_BASELINE_RATIO = 1.05
 MAX_SCALING_RATIO = 12
 MAX_RSS_OVERHEAD_MIB = 32
 MAX_RUN_BYTES_OVER_INPUT = 1.02
 SLOTS_PER_WORKER = 2
 # The coordinator delays a plan while workers are joining, which is no part of the job's time.
 JOIN_DELAY_SECONDS = 0.4
-
-Figures = dict[str, float]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -94,6 +94,7 @@ def get_maximum(runs: list[Figures], figure: str) -> float:
 class SkewBenchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.results: dict[str, dict[str, list[Figures]]] = {}
+        self.baseline_results: dict[str, dict[str, list[Figures]]] = {}
         self.misses: list[str] = []
         self._arguments = arguments
         self._distributions: list[str] = arguments.distribution or DISTRIBUTIONS
@@ -105,10 +106,19 @@ class SkewBenchmark:
                 * self._arguments.repeats:
             with self._generate_input(distribution, self._arguments.size) as source:
                 for table, scenario in tables.items():
+                    if self._arguments.baseline:
+                        self.baseline_results.setdefault(table, {}).setdefault(
+                            distribution, []).append(
+                            run_verified_job(self._arguments.baseline, source, scenario))
                     self._measure_job(table, distribution, source, scenario)
         for table in tables:
             reference_seconds = get_median(self.results[table][REFERENCE])
             for distribution, runs in self.results[table].items():
+                if self._arguments.baseline:
+                    self._check_limit(
+                        f"{table} {distribution}: baseline_ratio",
+                        get_median(runs) / get_median(self.baseline_results[table][distribution]),
+                        MAX_BASELINE_RATIO)
                 if distribution not in UNTIMED_DISTRIBUTIONS:
                     self._check_limit(f"{table} {distribution}: time_ratio",
                                       get_median(runs) / reference_seconds, MAX_TIME_RATIO)
@@ -166,14 +176,7 @@ class SkewBenchmark:
                      scenario: Scenario, computes_crc: bool = False) -> Figures:
         """Runs and verifies one job, and checks the limits that hold for every job."""
         workload, dataset = source
-        workload = dataclasses.replace(workload, workers=scenario.workers,
-                                       memory=scenario.memory_mib * MIB)
-        with tempfile.TemporaryDirectory(dir=dataset.directory.parent) as directory:
-            run = Run(workload, dataset, Path(directory))
-            figures = run_job(self._arguments.binary, run, scenario)
-            verify_output(run, is_stable=True)
-            if computes_crc:
-                figures["output_crc"] = compute_output_crc(run)
+        figures = run_verified_job(self._arguments.binary, source, scenario, computes_crc)
         self.results.setdefault(table, {}).setdefault(row, []).append(figures)
         name = f"{table} {row}"
         print(f"{name}: wall_seconds={figures['wall_seconds']:.2f}", file=sys.stderr)
@@ -194,6 +197,20 @@ class SkewBenchmark:
     def _check_limit(self, name: str, value: float, limit: float) -> None:
         if value > limit:
             self.misses.append(f"{name}={value:.2f} exceeds {limit:.2f}")
+
+
+def run_verified_job(binary: Path, source: tuple[Workload, Dataset], scenario: Scenario,
+                     computes_crc: bool = False) -> Figures:
+    workload, dataset = source
+    workload = dataclasses.replace(workload, workers=scenario.workers,
+                                   memory=scenario.memory_mib * MIB)
+    with tempfile.TemporaryDirectory(dir=dataset.directory.parent) as directory:
+        run = Run(workload, dataset, Path(directory))
+        figures = run_job(binary, run, scenario)
+        verify_output(run, is_stable=True)
+        if computes_crc:
+            figures["output_crc"] = compute_output_crc(run)
+    return figures
 
 
 def run_job(binary: Path, run: Run, scenario: Scenario) -> Figures:
@@ -243,6 +260,7 @@ def parse_arguments() -> argparse.Namespace:
         help="of each distribution; stability uses a quarter, scaling half and five times")
     add("--repeats", type=int, default=3, help="of distributions, small-files and scaling")
     add("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/rangesort")
+    add("--baseline", type=Path, help="an earlier binary, which alternates in distributions")
     add("--directory", type=Path, default=Path("/dev/shm"),
         help="holds input, scratch and output: 35 GB; on a tmpfs, no disk wait hides a CPU cost")
     add("--disk-directory", type=Path, default=Path(tempfile.gettempdir()),
@@ -260,6 +278,8 @@ def main() -> None:
         getattr(benchmark, f"measure_{part.replace('-', '_')}")()
     for title, rows in benchmark.results.items():
         print_table(title, rows)
+    for title, rows in benchmark.baseline_results.items():
+        print_table(f"{title} before", rows)
     for miss in benchmark.misses:
         print(f"missed: {miss}")
     if arguments.json:

@@ -10,7 +10,8 @@ import time
 from pyspark.sql import SparkSession  # type: ignore[import, unused-ignore]
 
 
-def sort_lines(input_directory: str, output_directory: str, executor_count: int) -> None:
+def sort_lines(input_directory: str, output_directory: str, executor_count: int,
+               compression: str) -> None:
     session = SparkSession.builder.getOrCreate()
     # The list includes the driver.
     while len(session.sparkContext._jsc.sc().statusTracker().getExecutorInfos()) <= executor_count:
@@ -19,10 +20,14 @@ def sort_lines(input_directory: str, output_directory: str, executor_count: int)
     session.range(0, 1024, numPartitions=session.sparkContext.defaultParallelism).collect()
     print("ready", flush=True)
     lines = session.read.text(input_directory)
-    lines.orderBy("value").write.text(output_directory, lineSep="\r\n")
+    writer = lines.orderBy("value").write
+    if compression == "none":
+        writer.text(output_directory, lineSep="\r\n")
+    else:
+        writer.parquet(output_directory, compression=compression)
     print("done", flush=True)
     signal.pause()
 
 
 if __name__ == "__main__":
-    sort_lines(sys.argv[1], sys.argv[2], int(sys.argv[3]))
+    sort_lines(sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4])
