@@ -129,7 +129,7 @@ class TokenDecoder {
     const std::byte* source = nullptr;
     if (!try_locate_source(offset, length, source)) return false;
     reader_.take_bits(bit_count);
-    copy_vector(next_, select_if_negative(base, source, kByteValues.data()) + offset);
+    copy_vector(next_, select_if_negative(offset, source, kByteValues.data()) + offset);
     next_ += length;
     return true;
   }
