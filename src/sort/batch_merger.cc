@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/memory_layout.h"
@@ -38,6 +39,7 @@ class BatchMerger final : public TracingSource {
         key_words_(make_key_words(layout_, sizeof(uint64_t))),
         vector_key_(VectorKey::create(layout_)),
         record_size_(layout_.get_record_size()),
+        key_offset_(layout_.get_key_bytes().front().record_offset),
         workspace_(workspace),
         remaining_slices_(slices.begin(), slices.end()) {
     std::erase_if(remaining_slices_, [](Slice slice) { return slice.empty(); });
@@ -96,54 +98,72 @@ class BatchMerger final : public TracingSource {
     workspace_ = workspace_.subspan(cuts_.size_bytes());
   }
 
-  void truncate_at_cut(std::span<Slice> slices, Position cut) const {
-    for (size_t index = 0; index < slices.size(); index += kConcurrentSearchCount) {
-      truncate_slices(
-          slices.subspan(index, std::min(kConcurrentSearchCount, slices.size() - index)), index,
-          cut);
-    }
-  }
-
   size_t count_records(std::span<const Slice> slices) const {
     size_t size_bytes = 0;
     for (const Slice slice : slices) size_bytes += slice.size();
     return size_bytes / record_size_;
   }
 
-  bool is_before(Position left, Position right) const {
+  // As VectorKey::compare_keys, for one record.
+  int compare_keys(const std::byte* left, const std::byte* right) const {
     for (const KeyWord& word : key_words_) {
-      if (word.has_equal_value(left.record, right.record)) continue;
-      return word.load_value(left.record) < word.load_value(right.record);
+      if (word.has_equal_value(left, right)) continue;
+      return word.load_value(left) < word.load_value(right) ? -1 : 1;
     }
+    return 0;
+  }
+
+  bool is_before(Position left, Position right) const {
+    const int order = compare_keys(left.record, right.record);
+    if (order != 0) return order < 0;
     return std::tie(left.slice_index, left.record) < std::tie(right.slice_index, right.record);
   }
 
-  // Keeps the records before `cut` in `slices`, of which the first has `first_index`.
-  void truncate_slices(std::span<Slice> slices, size_t first_index, Position cut) const {
+  // Keeps the records before `cut`, which is in one of `slices` or at its end.
+  void truncate_at_cut(std::span<Slice> slices, Position cut) const {
+    truncate_slices(slices.first(cut.slice_index), cut.record, /*max_order=*/0);
+    slices[cut.slice_index] = {slices[cut.slice_index].data(), cut.record};
+    truncate_slices(slices.subspan(cut.slice_index + 1), cut.record, /*max_order=*/-1);
+  }
+
+  // Keeps the records whose order against `cut_record` is at most `max_order`.
+  void truncate_slices(std::span<Slice> slices, const std::byte* cut_record, int max_order) const {
     struct Search {
       const std::byte* begin;
       size_t record_count;
+      Slice* slice;
     };
-    std::array<Search, kConcurrentSearchCount> searches{};
-    size_t max_count = 0;
-    for (size_t index = 0; index < slices.size(); ++index) {
-      searches[index] = {slices[index].data(), slices[index].size() / record_size_};
-      max_count = std::max(max_count, searches[index].record_count);
-    }
-    for (; max_count > 0; max_count /= 2) {
-      for (size_t index = 0; index < slices.size(); ++index) {
-        auto& [begin, record_count] = searches[index];
-        if (record_count == 0) continue;
-        const size_t half_count = record_count / 2;
-        const size_t is_left =
-            is_before({begin + half_count * record_size_, first_index + index}, cut) ? 1 : 0;
-        begin += is_left * (half_count + 1) * record_size_;
-        record_count = (record_count - is_left) / 2;
-        prefetch_record(begin + record_count / 2 * record_size_, record_size_);
+    std::array<Search, kConcurrentSearchCount> searches;
+    std::array<const std::byte*, kConcurrentSearchCount> probes;
+    std::array<int, kConcurrentSearchCount> orders;
+    const size_t record_size = record_size_;
+    size_t count = 0;
+    // A search that has ended is overwritten by the next one, without a branch.
+    const auto add_search = [&](Search search) {
+      searches[count] = search;
+      probes[count] = search.begin + search.record_count / 2 * record_size;
+      prefetch_line(probes[count], key_offset_);
+      prefetch_line(probes[count], key_offset_ + 31);
+      *search.slice = {search.slice->data(), search.begin};
+      count += search.record_count > 0 ? 1 : 0;
+    };
+    for (auto next = slices.begin(); next != slices.end() || count > 0;) {
+      if (vector_key_) {
+        vector_key_->compare_keys({probes.data(), count}, cut_record, orders.data());
+      } else {
+        for (size_t index = 0; index < count; ++index) {
+          orders[index] = compare_keys(probes[index], cut_record);
+        }
       }
-    }
-    for (size_t index = 0; index < slices.size(); ++index) {
-      slices[index] = {slices[index].data(), searches[index].begin};
+      for (size_t index = 0, end = std::exchange(count, 0); index < end; ++index) {
+        const auto [begin, record_count, slice] = searches[index];
+        const size_t is_kept = orders[index] <= max_order ? 1 : 0;
+        add_search({begin + ((probes[index] + record_size - begin) & -is_kept),
+                    (record_count - is_kept) / 2, slice});
+      }
+      for (; next != slices.end() && count < kConcurrentSearchCount; ++next) {
+        add_search({next->data(), next->size() / record_size, &*next});
+      }
     }
   }
 
@@ -178,8 +198,9 @@ class BatchMerger final : public TracingSource {
 
   const RecordLayout layout_;
   const std::vector<KeyWord> key_words_;
-  const std::optional<VectorKey> vector_key_;
+  const std::shared_ptr<const VectorKey> vector_key_;
   const size_t record_size_;
+  const size_t key_offset_;
   std::span<std::byte> workspace_;
   size_t batch_capacity_ = 0;
   std::span<Position> cuts_;             // The ends of the next batches.

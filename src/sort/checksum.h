@@ -4,7 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -44,7 +44,7 @@ class OrderChecker {
 
  private:
   uint32_t record_size_;
-  std::optional<VectorKey> vector_key_;
+  std::shared_ptr<const VectorKey> vector_key_;
   std::vector<KeyWord> key_words_;
 };
 

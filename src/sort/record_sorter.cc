@@ -39,7 +39,7 @@ constexpr size_t kIndexBatchCount = 1024;
 class PrefixSorter final : public RecordSorter {
  public:
   PrefixSorter(const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
-               std::span<std::byte> workspace, const std::optional<VectorKey>& vector_key,
+               std::span<std::byte> workspace, const std::shared_ptr<const VectorKey>& vector_key,
                bool traces_slices)
       : words_(make_key_words(layout, sizeof(uint64_t))),
         vector_key_(vector_key),
@@ -309,7 +309,7 @@ class PrefixSorter final : public RecordSorter {
   }
 
   const std::vector<KeyWord> words_;
-  const std::optional<VectorKey> vector_key_;
+  const std::shared_ptr<const VectorKey> vector_key_;
   const size_t record_size_;
   uint64_t* const entries_;
   uint64_t* temporary_;  // Follows the entries.
@@ -326,7 +326,7 @@ class PrefixSorter final : public RecordSorter {
   uint64_t next_index_ = 0;  // Of the first record without an entry.
   WordMasks first_varying_bits_{};
   PrefixBits first_prefix_;
-  VectorKey::BitSelection first_selection_;
+  VectorKey::BitSelection first_selection_{};
   std::vector<Segment> segments_;
   size_t position_ = 0;        // The number of records read.
   std::vector<Group> groups_;  // Each lies within the previous one.
@@ -341,10 +341,9 @@ std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                         VectorKey::create(layout), /*traces_slices=*/false);
 }
 
-std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
-                                                std::span<const std::span<const std::byte>> slices,
-                                                std::span<std::byte> workspace,
-                                                const std::optional<VectorKey>& vector_key) {
+std::unique_ptr<RecordSorter> make_slice_sorter(
+    const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
+    std::span<std::byte> workspace, const std::shared_ptr<const VectorKey>& vector_key) {
   return std::make_unique<PrefixSorter>(layout, slices, workspace, vector_key,
                                         /*traces_slices=*/true);
 }

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "sort/record_layout.h"
@@ -33,11 +32,11 @@ std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<std::byte> workspace);
 
 // As make_record_sorter, for the concatenation of `slices`. The array `slices` need not outlive the
-// source. `vector_key` is that of `layout`; without it, the sorter uses its portable loops. The
+// source. `vector_key` is that of `layout`; if it is null, the sorter uses its portable loops. The
 // origin of a record is its index in `slices`, where the empty ones count too.
 std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace,
-                                                const std::optional<VectorKey>& vector_key);
+                                                const std::shared_ptr<const VectorKey>& vector_key);
 
 }  // namespace rangesort::sort

@@ -16,13 +16,12 @@ void expect_stable_order(const sort::RecordLayout& layout, const Bytes& records,
   Bytes workspace(records.size() / layout.get_record_size() * kSortBytesPerRecord);
   const Bytes expected = sort_with_stable_sort(layout, records);
   const std::span<const std::byte> slice = records;
-  for (const auto& vector_key : {sort::VectorKey::create_as<sort::PermutedKey>(layout),
-                                 sort::VectorKey::create_as<sort::ContiguousKey>(layout),
-                                 {}}) {
+  for (const auto& vector_key :
+       {sort::VectorKey::create_permuted(layout), sort::VectorKey::create_contiguous(layout), {}}) {
     const auto sorter = sort::make_slice_sorter(layout, {&slice, 1}, workspace, vector_key);
     EXPECT_TRUE(read_all_records(*sorter, layout.get_record_size(), random) == expected)
         << "key=" << layout.format_specification() << " record_size=" << layout.get_record_size()
-        << " has_vector_key=" << vector_key.has_value();
+        << " has_vector_key=" << (vector_key != nullptr);
   }
 }
 
@@ -39,7 +38,8 @@ TEST(RecordSorterTest, MatchesStableSort) {
 TEST(ContiguousKeyTest, RefusesOtherLayouts) {
   for (const auto& [key, record_size] :
        {std::pair("0:33", 100), {"0:8", 31}, {"0:4,5:4", 100}, {"0:4:uint-le", 100}}) {
-    EXPECT_FALSE(sort::ContiguousKey::create(sort::RecordLayout::parse(key, record_size).value()))
+    EXPECT_FALSE(
+        sort::VectorKey::create_contiguous(sort::RecordLayout::parse(key, record_size).value()))
         << key;
   }
 }
@@ -54,7 +54,7 @@ TEST(ContiguousKeyTest, SortsAndComparesAsTheFieldsDo) {
         {"0:1", "49:1:desc", "0:32", "18:32", "30:14", "3:20,23:8:int-be", "25:7:desc,32:18"});
     SCOPED_TRACE(fmt::format("seed={} key={}", seed, specification));
     const sort::RecordLayout layout = sort::RecordLayout::parse(specification, kRecordSize).value();
-    const std::optional<sort::ContiguousKey> key = sort::ContiguousKey::create(layout);
+    const auto key = sort::VectorKey::create_contiguous(layout);
     ASSERT_TRUE(key);
     const Bytes records = make_random_records(layout, 2 + random() % 5000, random);
     expect_stable_order(layout, records, random);
@@ -63,6 +63,10 @@ TEST(ContiguousKeyTest, SortsAndComparesAsTheFieldsDo) {
       const auto pair = std::span(records).subspan(offset, 2 * kRecordSize);
       const bool is_inverted = compare_records(layout, &pair[kRecordSize], pair.data()) < 0;
       ASSERT_EQ(key->find_inversion_offset(pair), is_inverted ? kRecordSize : pair.size());
+      const std::byte* const record = &pair[kRecordSize];
+      int order = 2;
+      key->compare_keys({&record, 1}, pair.data(), &order);
+      ASSERT_EQ(order <=> 0, compare_records(layout, record, pair.data()) <=> 0);
     }
   }
 }

@@ -1,75 +1,58 @@
-// The sorter's loops over records, and the order check, for keys that one vector load covers.
+// The sorter's loops over records, and key comparisons, for keys that one vector load covers.
 // Measurements: journal/vector-sort.md.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <span>
-#include <variant>
 
-#include "sort/contiguous_key.h"
-#include "sort/permuted_key.h"
+#include "sort/key_prefix.h"
+#include "sort/record_layout.h"
+#include "sort/record_locator.h"
 
 namespace rangesort::sort {
 
 class VectorKey {
  public:
-  // Initially of no bits. Only the member of the key's implementation is used.
-  struct BitSelection : PermutedKey::BitSelection, ContiguousKey::BitSelection {};
+  // The bits of a prefix, in a form of the implementation. Initially there are none.
+  using BitSelection = std::array<std::byte, 192>;
 
-  // Returns the fastest implementation that the key and the processor allow, if any.
-  static std::optional<VectorKey> create(const RecordLayout& layout) {
-    const std::optional<VectorKey> key = create_as<PermutedKey>(layout);
-    return key ? key : create_as<ContiguousKey>(layout);
+  // Returns the fastest implementation that the key and the processor allow, or null.
+  static std::shared_ptr<const VectorKey> create(const RecordLayout& layout) {
+    const std::shared_ptr<const VectorKey> key = create_permuted(layout);
+    return key ? key : create_contiguous(layout);
   }
-  template <typename Implementation>
-  static std::optional<VectorKey> create_as(const RecordLayout& layout) {
-    const std::optional<Implementation> key = Implementation::create(layout);
-    return key ? std::optional(VectorKey(*key)) : std::nullopt;
-  }
+  // Returns null without AVX-512, or if the key spans or has more than 64 bytes.
+  static std::shared_ptr<const VectorKey> create_permuted(const RecordLayout& layout);
+  // Returns null without AVX2, or unless the key is at most 32 consecutive bytes of a record that
+  // has at least 32.
+  static std::shared_ptr<const VectorKey> create_contiguous(const RecordLayout& layout);
+
+  virtual ~VectorKey() = default;
 
   // Selects the first `capacity_bits` of `varying_bits`, as select_prefix_bits does.
-  BitSelection select_bits(const WordMasks& varying_bits, int capacity_bits) const {
-    BitSelection selection;
-    std::visit(
-        [&]<typename Key>(const Key& key) {
-          static_cast<typename Key::BitSelection&>(selection) =
-              key.select_bits(varying_bits, capacity_bits);
-        },
-        key_);
-    return selection;
-  }
+  virtual BitSelection select_bits(const WordMasks& varying_bits, int capacity_bits) const = 0;
 
   // Writes the entries of `rows`, and adds the bits that differ from `reference_record` to
   // `varying_bits`. Returns whether any of them is new.
-  bool write_entries(std::span<uint64_t> entries, SliceRows rows, const BitSelection& selection,
-                     const std::byte* reference_record, WordMasks& varying_bits) const {
-    return std::visit(
-        [&](const auto& key) {
-          return key.write_entries(entries, rows, selection, reference_record, varying_bits);
-        },
-        key_);
-  }
+  virtual bool write_entries(std::span<uint64_t> entries, const SliceRows& rows,
+                             const BitSelection& selection, const std::byte* reference_record,
+                             WordMasks& varying_bits) const = 0;
 
   // Sorts `entries`, which are in index order, by new prefixes of the bits that vary among them.
   // Returns whether all such bits fit, so that equal prefixes are equal keys.
-  bool sort_group(std::span<uint64_t> entries, uint64_t* temporary, RecordLocator locator) const {
-    return std::visit([&](const auto& key) { return key.sort_group(entries, temporary, locator); },
-                      key_);
-  }
+  virtual bool sort_group(std::span<uint64_t> entries, uint64_t* temporary,
+                          const RecordLocator& locator) const = 0;
 
   // Returns the offset of the first record whose key is below its predecessor's, or else the size.
-  size_t find_inversion_offset(std::span<const std::byte> records) const {
-    return std::visit([&](const auto& key) { return key.find_inversion_offset(records); }, key_);
-  }
+  virtual size_t find_inversion_offset(std::span<const std::byte> records) const = 0;
 
- private:
-  using Variant = std::variant<PermutedKey, ContiguousKey>;
-
-  explicit VectorKey(const Variant& key) : key_(key) {}
-
-  Variant key_;
+  // Sets each of `orders` to -1, 0 or 1, if the key of that one of `records` is below, equal to or
+  // above the key of `other_record`.
+  virtual void compare_keys(std::span<const std::byte* const> records,
+                            const std::byte* other_record, int* orders) const = 0;
 };
 
 }  // namespace rangesort::sort
