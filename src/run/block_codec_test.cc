@@ -190,5 +190,25 @@ TEST(BlockEncoderTest, FollowsChangesOfContentUpToMaxCodec) {
   }
 }
 
+TEST(BlockEncoderTest, ReusesOnlyThePlanOfSimilarRecordsAtTheSameCost) {
+  Random random(1);
+  Bytes block(run::kMaxBlockBytes);
+  Bytes workspace(run::kCodecWorkspaceBytes);
+  run::FieldPlanCache cache;
+  const auto learns_plan = [&](const Bytes& records, double stored_byte_cost) {
+    const auto earlier_plan = cache.get_plan();
+    run::BlockEncoder encoder(100, run::BlockCodec::kFast, workspace, stored_byte_cost, UINT64_MAX,
+                              &cache);
+    EXPECT_EQ(encoder.encode_records(records, {}, block).codec, run::BlockCodec::kFast);
+    return cache.get_plan() != earlier_plan;
+  };
+  const Bytes records = make_field_records(100, 600, 30, 8, 0xff, random);
+  EXPECT_TRUE(learns_plan(records, 8));
+  EXPECT_FALSE(learns_plan(records, 8));
+  EXPECT_TRUE(learns_plan(records, 4));
+  EXPECT_TRUE(learns_plan(make_field_records(100, 600, 1, 600, 0x0f, random), 4));
+  EXPECT_TRUE(learns_plan(records, 4));
+}
+
 }  // namespace
 }  // namespace rangesort::test_records

@@ -1,6 +1,7 @@
 #include "run/block_encoder.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace rangesort::run {
 namespace {
@@ -18,29 +19,43 @@ constexpr uint64_t kMinSampleBytes = 8 * kKiB;
 // hot key, would give a plan that suits few blocks.
 constexpr double kMaxFractionGrowth = 1.5;
 constexpr double kMaxUsefulFraction = 0.75;
+// The records resemble those of another run's plan if its stored fraction changes by at most this.
+constexpr double kMaxCachedFractionChange = 0.1;
 
 }  // namespace
 
 double BlockEncoder::probe_plan(std::span<const std::byte> records, std::span<std::byte> output) {
-  const auto measure_fraction = [&] {
+  const auto measure_fraction = [&](const columnar::Plan& plan) {
     const BlockHeader header = encode_block(records, record_size_, {}, BlockCodec::kFast, output,
-                                            workspace_, /*part_index=*/0, plan_.fields);
+                                            workspace_, /*part_index=*/0, plan.fields);
     return static_cast<double>(header.block_bytes) / static_cast<double>(records.size());
   };
-  const double fraction = plan_sample_bytes_ == 0 ? 1 : measure_fraction();
+  const double fraction = learned_->sample_bytes == 0 ? 1 : measure_fraction(learned_->plan);
   // Such a fraction does not show a change of the records, but a small sample does.
   const bool is_useless = fraction > kMaxUsefulFraction;
   const size_t sample_bytes =
       std::min(records.size(), std::max({is_useless ? 0 : total_bytes_ / kBytesPerSampleByte,
                                          kMinSampleBytes, uint64_t{record_size_}}));
   const bool is_outdated = is_useless ? record_bytes_ > kMaxProbeIntervalBytes
-                                      : fraction > kMaxFractionGrowth * plan_stored_fraction_;
-  if (!is_outdated && sample_bytes < 2 * plan_sample_bytes_) return fraction;
-  plan_ = columnar::learn_plan({records.data(), record_size_, sample_bytes / record_size_},
-                               stored_byte_cost_);
-  plan_sample_bytes_ = sample_bytes;
-  plan_stored_fraction_ = measure_fraction();
-  return plan_stored_fraction_;
+                                      : fraction > kMaxFractionGrowth * learned_->stored_fraction;
+  if (!is_outdated && sample_bytes < 2 * learned_->sample_bytes) return fraction;
+  if (const auto cached = plan_cache_ == nullptr ? nullptr : plan_cache_->get_plan();
+      cached != nullptr && cached->stored_byte_cost == stored_byte_cost_ &&
+      sample_bytes < 2 * cached->sample_bytes && cached->stored_fraction <= kMaxUsefulFraction) {
+    const double cached_fraction = measure_fraction(cached->plan);
+    if (std::abs(cached_fraction / cached->stored_fraction - 1) <= kMaxCachedFractionChange) {
+      learned_ = cached;
+      return cached_fraction;
+    }
+  }
+  LearnedPlan learned = {
+      columnar::learn_plan({records.data(), record_size_, sample_bytes / record_size_},
+                           stored_byte_cost_),
+      stored_byte_cost_, sample_bytes};
+  learned.stored_fraction = measure_fraction(learned.plan);
+  learned_ = std::make_shared<LearnedPlan>(std::move(learned));
+  if (plan_cache_ != nullptr) plan_cache_->add_plan(learned_);
+  return learned_->stored_fraction;
 }
 
 BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
@@ -49,7 +64,7 @@ BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
                                          std::span<const std::byte> source_offsets) {
   const auto encode_with = [&](BlockCodec codec) {
     return encode_block(records, record_size_, address, codec, output, workspace_, part_index,
-                        plan_.fields, source_offsets);
+                        learned_->plan.fields, source_offsets);
   };
   // Probing at byte offsets weights blocks by size, so small blocks seldom decide for large ones.
   record_bytes_ += records.size();
@@ -61,8 +76,8 @@ BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
   double lowest_cost = stored_byte_cost_;
   if (max_codec_ >= BlockCodec::kFast && record_size_ >= columnar::kMinRecordSize) {
     const double stored_cost = stored_byte_cost_ * probe_plan(records, output);
-    if (plan_.cpu_cost + stored_cost < lowest_cost) codec_ = BlockCodec::kFast;
-    lowest_cost = std::min(lowest_cost, plan_.cpu_cost + stored_cost);
+    if (learned_->plan.cpu_cost + stored_cost < lowest_cost) codec_ = BlockCodec::kFast;
+    lowest_cost = std::min(lowest_cost, learned_->plan.cpu_cost + stored_cost);
   }
   if (max_codec_ >= BlockCodec::kStrong && kStrongCodecCost < lowest_cost) {
     const double stored_cost = stored_byte_cost_ * encode_with(BlockCodec::kStrong).block_bytes /

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "run/block_codec.h"
+#include "run/field_plan_cache.h"
 
 namespace rangesort::run {
 
@@ -19,13 +21,16 @@ class BlockEncoder {
  public:
   // Uses no codec above `max_codec`. `workspace` is as in block_codec.h and outlives the encoder.
   // `total_bytes` of records are expected, which limits the time that is spent to learn from them.
+  // `plan_cache`, unless it is null, outlives the encoder and may spare it that time.
   BlockEncoder(uint32_t record_size, BlockCodec max_codec, std::span<std::byte> workspace,
-               double stored_byte_cost = kDefaultStoredByteCost, uint64_t total_bytes = UINT64_MAX)
+               double stored_byte_cost = kDefaultStoredByteCost, uint64_t total_bytes = UINT64_MAX,
+               FieldPlanCache* plan_cache = nullptr)
       : record_size_(record_size),
         max_codec_(max_codec),
         workspace_(workspace),
         stored_byte_cost_(stored_byte_cost),
-        total_bytes_(total_bytes) {}
+        total_bytes_(total_bytes),
+        plan_cache_(plan_cache) {}
 
   // As encode_block.
   BlockHeader encode_records(std::span<const std::byte> records, const BlockAddress& address,
@@ -44,10 +49,8 @@ class BlockEncoder {
   std::span<std::byte> workspace_;
   double stored_byte_cost_;
   uint64_t total_bytes_;
-  columnar::Plan plan_;
-  // Of the block from which the plan was learned.
-  size_t plan_sample_bytes_ = 0;
-  double plan_stored_fraction_ = 0;
+  FieldPlanCache* plan_cache_;
+  std::shared_ptr<const LearnedPlan> learned_ = std::make_shared<LearnedPlan>();
   BlockCodec codec_ = BlockCodec::kNone;
   uint64_t record_bytes_ = 0;
   uint64_t next_probe_offset_ = 0;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "run/field_plan_cache.h"
 #include "sort/cut.h"
 #include "sort/record_format.h"
 
@@ -16,6 +18,7 @@ struct RunPlan {
   std::vector<sort::Cut> partition_cuts;  // Increasing, and at one position whatever a run's id.
   // By cut, or empty: whether it is expected between two windows of one range.
   std::vector<bool> is_inner_cut;
+  std::shared_ptr<FieldPlanCache> field_plans = std::make_shared<FieldPlanCache>();
 };
 
 // What a partial copy lacks of its run: some or all of the records whose normalized keys are below

@@ -57,7 +57,7 @@ class RunWriter {
         options_(options),
         encoder_(plan.format.get_unit_size(), options.codec,
                  options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost,
-                 options.unit_count * plan.format.get_unit_size()) {}
+                 options.unit_count * plan.format.get_unit_size(), plan.field_plans.get()) {}
 
   template <typename Source>
   Result<RunSummary> write_file(Source& source) {
