@@ -20,6 +20,9 @@ constexpr uint32_t kMinRecordSize = 16;
 // A probe takes as long as RecordFrameEncoder saves on 8 frames. A file needs this many.
 constexpr uint64_t kMinProbeInterval = 16;
 constexpr uint64_t kMaxProbeInterval = 1024;
+// A large frame is often alone, such as one with many small shippers. The chosen encoder is given
+// up after this many in succession.
+constexpr uint64_t kMaxDeclinedFrameCount = 4;
 
 // Nanoseconds to store and read back a byte: journal/field-codec.md.
 constexpr double kColumnStoredByteCost = 16;
@@ -95,6 +98,7 @@ Result<size_t> FrameEncoder::probe_encoders(std::span<const std::byte> content,
                                             uint64_t known_file_bytes,
                                             std::span<std::byte> output) {
   record_encoder_ = nullptr;
+  declined_frame_count_ = 0;
   RS_ASSIGN_OR_RETURN(const size_t library_bytes, encode_with_library(content, output));
   // The library passes quickly over records that are mostly literals.
   if (library_bytes > content.size() / 2) return library_bytes;
@@ -115,8 +119,11 @@ Result<size_t> FrameEncoder::encode_with_chosen_encoder(std::span<const std::byt
     // A frame that is far larger than the probe's needs other fields. A smaller one, as with a hot
     // key, would give fields that suit few records.
     const size_t max_bytes = probe_frame_bytes_ * 3 / 2;
-    if (const size_t size_bytes = encode_and_verify(content, output, max_bytes)) return size_bytes;
-    record_encoder_ = nullptr;
+    if (const size_t size_bytes = encode_and_verify(content, output, max_bytes)) {
+      declined_frame_count_ = 0;
+      return size_bytes;
+    }
+    if (!may_probe_ || ++declined_frame_count_ == kMaxDeclinedFrameCount) record_encoder_ = nullptr;
   }
   return encode_with_library(content, output);
 }

@@ -65,6 +65,7 @@ class FrameEncoder {
 
   bool may_probe_;
   uint64_t record_frame_count_ = 0;
+  uint64_t declined_frame_count_ = 0;  // By the chosen encoder, in succession.
   uint64_t frames_since_probe_ = 0;
   uint64_t min_probe_interval_ = 0;  // In frames.
   size_t probe_frame_bytes_ = 0;

@@ -137,6 +137,14 @@ TEST_F(FrameEncoderTest, FollowsChangesOfTheRecordsAndStaysNearTheLibrarysSize) 
   EXPECT_EQ(library_encoder.get_record_frame_count(), 0);
 }
 
+TEST_F(FrameEncoderTest, KeepsItsEncoderAfterOneUnsuitableFrame) {
+  FrameEncoder encoder(workspace_, kRecordSize);
+  for (const bool shifts_value : {false, true, false}) {
+    encode_frame(encoder, make_frame_content(shifts_value));
+  }
+  EXPECT_EQ(encoder.get_record_frame_count(), 2);
+}
+
 TEST_F(FrameEncoderTest, SmallFileIsNotProbed) {
   FrameEncoder encoder(workspace_, kRecordSize);
   encode_frame(encoder, make_frame_content(/*shifts_value=*/false), 4 * kMaxFrameContentBytes);
