@@ -87,6 +87,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [host-faults](host-faults.md): a slow disk and a partition on hosts with several workers.
 - [run-recovery](run-recovery.md): lost streams are recomputed in segments, and without finished ranges.
 - [run-storage](run-storage.md): runs in a store, for preemptible hosts, drains and small disks.
+- [replaced-hosts](replaced-hosts.md): a prepared night on real hosts, a quarter of which are destroyed and replaced.
 - [run-replication](run-replication.md): copying runs to a second host; measured and rejected.
 
 ## Storage
@@ -142,6 +143,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [promises-1.3](promises-1.3.md): each promise, how it was checked, and the result.
 - [contradictions](contradictions.md): statements of the manual of 1.2 that contradicted each other.
 - [measurements-1.1](measurements-1.1.md): the full tables up to release 1.1.
+- [measurements-before-2.0](measurements-before-2.0.md): the figures of 1.0 to 1.3 and of development commits, and the calibration of the cost model.
 
 ## Bugs
 
