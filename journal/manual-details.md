@@ -201,3 +201,20 @@ The status of a job:
 | `cleaned_up` | Whether the temporary files are deleted |
 
 The result of `dataset sync`: it has `version`, `error` and `partitions`. Each has `name`, `action` (`none`, `record`, `prepare`, `sort`, `retract` or `rebuild`), `file_count`, `record_count`, `pending_file_count`, `withdrawn_files`, `jobs` and `error`.
+
+## Detection rates of the overlap rule
+
+These rates are of at least 10,000 random pairs each, from `overlap_benchmark`:
+
+| The other file | Refused |
+|---|---|
+| Is the original, grown at one end or cut | 100% |
+| Is the original, reordered and up to 25% corrected | 100% |
+| Is the original, grown 10 times and 10% or 25% corrected | 99.8%, 80% |
+| Has the original in one piece in its middle | 99.8% |
+| Has a small original in its middle, and is 2, 3, 4 or 8 times as large | 100%, 95%, 54%, 0.5% |
+| Shares 25% of the records: anywhere, at its start, at its end | 0.5%, 0%, 5% |
+
+An original is *small* below 512 KiB, or below 1/5,000 of the other file. It is also small below both 1/40 of that file and 4√B bytes, in a job of B bytes and up to 65,000 files.
+
+A copy can also be missed if its original has one record, has under 16 and is not at the start, or is corrected or reordered in the middle of a file over three times as large. An output with over 300,000 sources keeps samples only of their first and last records.

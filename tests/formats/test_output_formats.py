@@ -10,8 +10,8 @@ import pytest
 import rangesort
 from support.cluster import REPOSITORY
 from support.format_sample import MOUNT_POINT
-from support.output_sample import (BAD_CSV_RECORD, CHECKPOINT_VERSION, TAGGED_FILES, TEXT_OUTPUTS,
-                                   Sample, make_csv_records, sort_files)
+from support.output_sample import (BAD_CSV_RECORD, CHECKPOINT_VERSION, DEDUPLICATED_OUTPUTS,
+                                   TAGGED_FILES, TEXT_OUTPUTS, Sample, make_csv_records, sort_files)
 from support.week_sample import mount_directory
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "outputs-2.0"
@@ -31,7 +31,7 @@ def test_manifests_of_each_version_match_the_schema():
     manifests = [json.loads(path.read_text()) for path in SAMPLE_DIRECTORY.rglob("_manifest.json")]
     for manifest in manifests:
         jsonschema.validate(manifest, schema)
-    assert {manifest["format_version"] for manifest in manifests} >= {1, 3, 4, 5}
+    assert {manifest["format_version"] for manifest in manifests} >= {1, 3, 4, 5, 6}
 
 
 @pytest.mark.parametrize("name", TEXT_OUTPUTS)
@@ -51,6 +51,12 @@ def test_text_output_is_read_verified_and_merged(cluster, sample, name):
 def test_text_output_is_searched_by_its_stored_keys(sample, name, key, index):
     _, header, records = TEXT_OUTPUTS[name]
     assert sample.read_output(name, f"--key={key}") == header + records[index]
+
+
+@pytest.mark.parametrize("name", DEDUPLICATED_OUTPUTS)
+def test_deduplicated_output_is_read_and_agrees_with_its_input(cluster, sample, name):
+    assert sample.read_output(name) == DEDUPLICATED_OUTPUTS[name][1]
+    cluster.run_command("verify", MOUNT_POINT / name, "--input", MOUNT_POINT / "duplicates")
 
 
 def test_rejected_record_is_kept():

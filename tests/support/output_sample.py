@@ -60,6 +60,14 @@ def sort_files(names, make_records=make_fixed_records):
                            key=lambda record: record[:KEY_SIZE]))
 
 
+# For each output of two equal files: its options and its content.
+DEDUPLICATED_OUTPUTS = {
+    "unique": (("--unique", "parcel", "--keep", "last"),
+               b"".join(sorted(make_fixed_records("a")[-5:]))),
+    "distinct": (("--duplicate-records", "skip"), sort_files(["a"])),
+}
+
+
 class Sample:
     """A sample's `directory`, which the started `cluster` has mounted at MOUNT_POINT."""
 
@@ -102,6 +110,15 @@ def create_text_outputs(sample):
         sample.run_job_command("submit", "--input", MOUNT_POINT / path, "--ranges", 2,
                                "--output", MOUNT_POINT / name, *options)
     sample.storage.delete_directory("text")
+
+
+def create_deduplicated_outputs(sample):
+    for name in "ab":
+        sample.deliver_file(f"duplicates/{name}.dat", "a")
+    for name, (options, _) in DEDUPLICATED_OUTPUTS.items():
+        sample.run_job_command("submit", "--input", MOUNT_POINT / "duplicates", *FIXED_OPTIONS,
+                               "--duplicate-files", "keep", "--ranges", 2,
+                               "--output", MOUNT_POINT / name, *options)
 
 
 def create_csv_dataset(sample):
@@ -168,6 +185,7 @@ if __name__ == "__main__":
             mount_directory(sample_cluster, sample_directory)
             sample_cluster.state_url = sample_cluster.directory / "state"
             sample_cluster.start(1)
-            for create in (create_text_outputs, create_csv_dataset, create_fixed_dataset):
+            for create in (create_text_outputs, create_deduplicated_outputs, create_csv_dataset,
+                           create_fixed_dataset):
                 create(Sample(sample_cluster, sample_directory))
         shutil.copytree(sample_directory, sys.argv[1])
