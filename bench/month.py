@@ -3,7 +3,8 @@
 
 Files arrive late, are sent twice, are corrected and are withdrawn, one at a time. A quarter of the
 workers are killed during each tenth job, and restarted without their scratch. Prints the CPU time
-of all rangesort processes for each delivered GB, and the time from each change to its commit.
+of all rangesort processes for each delivered GB, and for each kind of change the time to its commit
+and the CPU time of each kind of process.
 Afterwards it reads what each commit has changed, the feed of the second half and the export, and
 compares them with digests of the input.
 
@@ -22,12 +23,14 @@ import signal
 import statistics
 import subprocess
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from cluster.usage import read_process_cpu_seconds
 from machine import get_child_cpu_seconds, run_command, start_process
 from main_job import find_free_address, wait_until
 from month_input import (KEY, RECORD_SIZE, Change, Digest, add_digests, compute_digest,
@@ -65,6 +68,8 @@ class Month(contextlib.ExitStack):
         self._staging_directory = staging_directory
         self._address = find_free_address()
         self._workers: dict[int, subprocess.Popen[str]] = {}
+        self._processes: list[tuple[str, subprocess.Popen[str]]] = []  # With their roles.
+        self._reaped_cpu_seconds: Counter[str] = Counter()
         self._generator = random.Random(1)
         self._job_count = 0
         self._compaction_ids: set[str] = set()
@@ -90,6 +95,22 @@ class Month(contextlib.ExitStack):
         return json.loads(run_command([self._options.binary, *arguments, "--json",
                                        "--coordinator", self._address]))
 
+    def read_cpu_seconds(self) -> Counter[str]:
+        """Returns the CPU time so far of the processes of each role."""
+        seconds = self._reaped_cpu_seconds.copy()
+        for role, process in self._processes:
+            seconds[role] += read_process_cpu_seconds(process.pid)
+        return seconds
+
+    def _reap_process(self, process: "subprocess.Popen[str]") -> int:
+        """Returns its exit status."""
+        start_cpu_seconds = get_child_cpu_seconds()
+        status = process.wait()
+        [entry] = [entry for entry in self._processes if entry[1] is process]
+        self._processes.remove(entry)
+        self._reaped_cpu_seconds[entry[0]] += get_child_cpu_seconds() - start_cpu_seconds
+        return status
+
     def apply_change(self, change: Change) -> float:
         """Returns the seconds until its commit, which is then `version`."""
         start_time = time.monotonic()
@@ -104,7 +125,7 @@ class Month(contextlib.ExitStack):
         while not self._read_entry():
             assert time.monotonic() - start_time < CHANGE_TIMEOUT_SECONDS, change
         seconds = time.monotonic() - start_time
-        assert command is None or command.wait() == 0, change
+        assert command is None or self._reap_process(command) == 0, change
         return seconds
 
     def _deliver_files(self, change: Change) -> None:
@@ -144,7 +165,7 @@ class Month(contextlib.ExitStack):
         for index in indexes:
             self._workers[index].send_signal(signal.SIGKILL)
         for index in indexes:
-            self._workers[index].wait()
+            self._reap_process(self._workers[index])
             shutil.rmtree(self.directory / f"scratch-{index}")
             self._start_worker(index)
 
@@ -161,9 +182,11 @@ class Month(contextlib.ExitStack):
             "--compression", "zstd", "--changed-files", "replace", *options)
 
     def _start_process(self, name: str, *arguments: object) -> "subprocess.Popen[str]":
-        return self.enter_context(start_process([self._options.binary, *arguments],
-                                                self.directory / f"{name}.log",
-                                                stdout=subprocess.DEVNULL))
+        process = self.enter_context(start_process([self._options.binary, *arguments],
+                                                   self.directory / f"{name}.log",
+                                                   stdout=subprocess.DEVNULL))
+        self._processes.append((name.partition("-")[0], process))
+        return process
 
 
 def read_digest(command: list[object]) -> Digest:
@@ -234,22 +257,35 @@ def main() -> None:
     models: dict[int, dict[str, Digest]] = {}
     model: dict[str, Digest] = {}
     seconds_by_kind = collections.defaultdict(list)
+    cpu_seconds_by_kind: dict[str, Counter[str]] = collections.defaultdict(Counter)
     start_cpu_seconds = get_child_cpu_seconds()
     with Month(options, staging_directory) as month:
         month.start()
+        counted_cpu_seconds: Counter[str] = Counter()
+
+        def count_cpu_seconds(kind: str) -> None:
+            difference = month.read_cpu_seconds() - counted_cpu_seconds
+            cpu_seconds_by_kind[kind] += difference
+            counted_cpu_seconds.update(difference)
+
         for change in changes:
             seconds_by_kind[change.kind].append(month.apply_change(change))
+            count_cpu_seconds(change.kind)
             model = models[month.version] = {**model, change.partition: apply_to_model(
                 change, digests, model.get(change.partition, (0, 0)))}
         close_time = time.monotonic()
         month.run_client("dataset", "export", month.root, "--partition", "2027-03-*",
                          "--output", month.directory / "closed")
         close_seconds = time.monotonic() - close_time
+        seconds_by_kind["export"].append(close_seconds)
+        count_cpu_seconds("export")
         jobs = month.run_client("status")["jobs"]
     cpu_seconds = get_child_cpu_seconds() - start_cpu_seconds
     for kind, times in seconds_by_kind.items():
         print(f"{kind} count={len(times)} median_seconds={statistics.median(times):.2f} "
-              f"max_seconds={max(times):.2f}", flush=True)
+              f"max_seconds={max(times):.2f}", *(
+                  f"{role}_cpu_seconds={seconds:.1f}"
+                  for role, seconds in sorted(cpu_seconds_by_kind[kind].items())), flush=True)
     print(f"jobs={len(jobs)} jobs_with_lost_workers="
           f"{sum(job['workers']['lost'] > 0 for job in jobs)} close_seconds={close_seconds:.1f} "
           f"delivered_gb={delivered_gb:.1f} cpu_seconds={cpu_seconds:.1f} "
