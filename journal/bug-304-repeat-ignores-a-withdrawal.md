@@ -1,6 +1,6 @@
 # Bug 304: a finished job is reported as current after a withdrawal from its input
 
-State: open
+State: fixed
 
 Found by a model tester.
 
@@ -11,3 +11,11 @@ After `sort --input DATASET --output O` and a `dataset withdraw`, the same `sort
 ## Cause
 
 A withdrawal changes no range file, and only those are compared.
+
+## Fix
+
+A repeated submission compares the retracted records of the job's files with `retracted_input` of its manifest. An output's retractions only grow, so the count suffices.
+
+## Test
+
+`test_finished_job_is_refused_after_a_retraction`

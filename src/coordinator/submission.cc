@@ -205,6 +205,7 @@ Status inspect_output(scheduler::Submission& submission) {
                         output::read_required_manifest(output_url));
     RS_RETURN_IF_ERROR(
         output::OutputFiles(output_url, manifest).open_ranges({0, manifest.record_count}));
+    submission.published_retracted_count = manifest.retracted_input.record_count;
   }
   return {};
 }

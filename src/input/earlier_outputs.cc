@@ -186,7 +186,9 @@ Status inherit_provenance(const proto::JobRequest& request, InputSelection& sele
     output::find_repeated_sources(
         all_sources, selection.refusals,
         std::bind_front(allows_overlap, std::cref(request.input_options())));
-    if (!refers_to_sources && (all_sources.size() > 1 || request.input_urls_size() > 1)) {
+    const bool has_plain_file = std::ranges::any_of(
+        selection.files, [](const auto& file) { return file.sorted_output_url().empty(); });
+    if (!refers_to_sources && (all_sources.size() > 1 || has_plain_file)) {
       output::refuse_unresolved_sources(all_sources, selection.refusals);
     }
     RS_RETURN_IF_ERROR(refuse_held_files(request, all_sources, selection));

@@ -38,6 +38,7 @@ struct Submission {
   std::string input_warning;
   Status comparison_error;            // Of the first file whose content could not be read for that.
   std::string published_staging_url;  // For the published job's id.
+  uint64_t published_retracted_count = 0;  // The records of its input that it has omitted.
   // Why OUTPUT cannot take a new job (not empty, not writable), if it holds no manifest.
   Status output_status;
 };

@@ -170,6 +170,12 @@ def test_export_of_a_moved_dataset_is_refused_beside_other_input(cluster, storag
     assert result.stdout == b"" and "was moved or deleted" in result.stderr
     status = cluster.run_job(Job(storage, make_scans(), paths, "refused"), expected_status=2)
     assert "was moved or deleted" in status["error"]["message"]
+    for path in storage.list_files("month"):
+        storage.write_file(f"mixed/{path}", storage.read_file(path))
+    cluster.run_job(Job(storage, make_scans(), ("mixed",), "accepted"))
+    storage.write_file("mixed/c.dat", parts["day-1/c.dat"].tobytes())
+    status = cluster.run_job(Job(storage, make_scans(), ("mixed",), "refused"), expected_status=2)
+    assert "was moved or deleted" in status["error"]["message"]
     for arguments in ([storage.get_url("month"), "--strict"],
                       [storage.get_url("export-day-*"), "--duplicate-files", "keep"]):
         check_sorted_content(cluster.run_command("read", *arguments).stdout, parts.values())

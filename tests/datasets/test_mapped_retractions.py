@@ -95,6 +95,18 @@ def test_retraction_during_the_maps_is_applied(cluster):
     check_job(make_job(dataset, parts))
 
 
+@pytest.mark.parametrize("key", [KEY, OTHER_KEY])
+def test_finished_job_is_refused_after_a_retraction(cluster, key):
+    cluster.start(1)
+    dataset, parts = create_records(cluster, record_count=500)
+    for name in "bc":
+        job = make_job(dataset, parts).replace(key=key, output=f"before-{name}")
+        for _ in range(2):
+            cluster.run_job(job)
+        withdraw_files(dataset, parts, name)
+        assert "retracted" in cluster.run_job(job, expected_status=2)["error"]["message"]
+
+
 def test_damaged_source_column_fails_the_maps(cluster, storage):
     cluster.start(1)
     dataset, parts = create_records(cluster)

@@ -168,6 +168,28 @@ std::string compare_input(const proto::JobRecord& job, const Submission& submiss
                                : get_message(difference.describe_first(job, submission.provenance));
 }
 
+// A retraction changes no file. An output's retractions only grow, so their total shows a new one.
+std::string compare_published_input(const Submission& submission) {
+  const proto::JobRecord& job = *submission.published_job;
+  std::string change = compare_input(job, submission);
+  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
+  if (!change.empty() || files == nullptr) return change;
+  std::map<std::string_view, uint64_t> counts_by_url;
+  for (const proto::InputFile& file : *files) {
+    if (const uint64_t count = file.sources().retracted_count()) counts_by_url[file.url()] = count;
+  }
+  if (counts_by_url.empty()) return {};
+  uint64_t retracted_count = 0;
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    const auto entry = counts_by_url.find(file.url());
+    if (entry != counts_by_url.end()) retracted_count += entry->second;
+  }
+  if (retracted_count == submission.published_retracted_count) return {};
+  return fmt::format("record_count={} of it are retracted, but the job omitted record_count={}",
+                     retracted_count, submission.published_retracted_count);
+}
+
 // Returns the files that `job` omits, except those that are known to be still bad.
 std::set<std::string> find_retried_urls(const proto::JobRecord& job,
                                         std::span<const proto::InputFile> files,
@@ -527,7 +549,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   if (is_compared && (get_listed_files(submission) == nullptr || !submission.is_listing_complete)) {
     return submission.inputs.status();
   }
-  if (const std::string change = compare_input(published, submission);
+  if (const std::string change = compare_published_input(submission);
       is_compared && !change.empty()) {
     if (submission.comparison_error.ok()) RS_RETURN_IF_ERROR(submission.inputs.status());
     const Status error =
