@@ -127,6 +127,23 @@ bool needs_map(const proto::InputFile* file) {
   return file != nullptr && !file->expected_hashes().empty();
 }
 
+// The dataset knows neither the sources of `output` nor its source column.
+void check_dataset_sources(const proto::JobRequest& request, const ListedOutput& output,
+                           const RangeFiles& files, RefusalList& refusals) {
+  const auto is_new = [](const proto::InputFile* file) { return file && !file->is_accepted(); };
+  if (std::ranges::none_of(files, is_new)) return;
+  if (!output.manifest.retracted_sources.empty()) {
+    refusals.add_refusal(output.url,
+                         "its range files hold retracted records, so they cannot be sources of a "
+                         "dataset; use `dataset export` first");
+  } else if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
+    refusals.add_refusal(output.url,
+                         "is a sorted output, and the dataset would not recognize its source files "
+                         "if they arrived too; deliver those instead, skip it with --exclude, or "
+                         "sort it with `dataset sync --duplicate-files keep`");
+  }
+}
+
 }  // namespace
 
 void describe_sorted_ranges(const proto::JobRequest& request, InputSelection& selection) {
@@ -148,15 +165,11 @@ void describe_sorted_ranges(const proto::JobRequest& request, InputSelection& se
   for (const ListedOutput& output : selection.outputs) {
     const bool has_retractions = !output.manifest.retracted_sources.empty();
     // Except in a compaction, a dataset takes each range file as a source, whose digest it needs.
+    const RangeFiles files = find_range_files(output, files_by_url);
     if (request.has_dataset() && !output.is_version_pinned) {
-      if (has_retractions) {
-        selection.refusals.add_refusal(output.url,
-                                       "its range files hold retracted records, so they cannot be "
-                                       "sources of a dataset; use `dataset export` first");
-      }
+      check_dataset_sources(request, output, files, selection.refusals);
       continue;
     }
-    const RangeFiles files = find_range_files(output, files_by_url);
     const std::optional<size_t> key_size = match_key(*job_format, output.manifest);
     const bool is_mapped = !key_size || std::ranges::any_of(files, needs_map);
     if (!is_mapped) describe_order(output, *key_size, sample_stride, files);

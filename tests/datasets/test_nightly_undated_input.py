@@ -118,10 +118,12 @@ def test_next_night_reports_a_prepared_file_that_was_removed(nights):
     nights.check_pending("shared/y.dat")
 
 
-def test_output_in_the_input_is_sorted_once(nights):
+def test_output_in_the_input_is_sorted_only_on_request_and_once(nights):
     nights.cluster.run_job(nights.make_nightly_job("claims").replace(
         output="scans/shared/claims", records=nights.add_files("claims/a.dat"), options=()))
-    sort_days(nights, NEXT_DAY, DISTANT_DAY)
+    assert "is a sorted output" in nights.run_nightly(NEXT_DAY, expected_status=2).stderr
+    nights.run_nightly(NEXT_DAY, "--duplicate-files", "keep")
+    sort_days(nights, DISTANT_DAY)
     nights.check_complete()
 
 
