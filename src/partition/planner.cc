@@ -343,14 +343,20 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, const Reco
   if (input_bytes / single_batch_count >= kMinSingleBatchRangeBytes) {
     min_count = std::max(min_count, std::min(single_batch_count, kMaxRangeCount / 2));
   }
-  const uint64_t default_count =
-      std::min({std::max(window_count, get_min_task_count(input_bytes, cluster.reduces)),
-                std::max(kMaxDefaultRangeCount, kWaveCount * cluster.reduces.slot_count),
-                record_count / kMinBalancedRecordCount / cluster.reduces.thread_count *
-                    cluster.reduces.thread_count});
+  // Each range of a dataset costs every later sync, read and merge, so a late file is not divided
+  // only to occupy more slots. See journal/month-profile.md.
+  const uint64_t max_slot_count = request.has_dataset()
+                                      ? std::max<uint64_t>(input_bytes / kMinPreferredTaskBytes, 1)
+                                      : UINT64_MAX;
+  const Parallelism reduces = {std::min(cluster.reduces.slot_count, max_slot_count),
+                               std::min(cluster.reduces.thread_count, max_slot_count)};
+  const uint64_t default_count = std::min(
+      {std::max(window_count, get_min_task_count(input_bytes, reduces)),
+       std::max(kMaxDefaultRangeCount, kWaveCount * reduces.slot_count),
+       record_count / kMinBalancedRecordCount / reduces.thread_count * reduces.thread_count});
   const uint64_t parallel_count = limit_external_ranges(
-      choose_task_count(std::max(default_count, min_count), input_bytes, cluster.reduces), totals,
-      cluster.reduces.thread_count);
+      choose_task_count(std::max(default_count, min_count), input_bytes, reduces), totals,
+      reduces.thread_count);
   const uint64_t range_count = std::min(
       record_count, requested_count != 0 ? requested_count : std::max(parallel_count, min_count));
   if (range_count > kMaxRangeCount) {
