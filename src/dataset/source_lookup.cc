@@ -13,6 +13,7 @@
 #include "dataset/source_indexes.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
+#include "provenance/candidate_filter.h"
 #include "provenance/content_digest.h"
 #include "provenance/source_matching.h"
 
@@ -21,6 +22,12 @@ namespace {
 
 using provenance::Relation;
 using State = KnownSource::State;
+
+provenance::CandidateFilter make_candidate_filter(std::span<FileFacts* const> files) {
+  std::vector<const proto::SourceFile*> sources;
+  for (const FileFacts* const facts : files) sources.push_back(facts->file);
+  return provenance::CandidateFilter(sources);
+}
 
 class SourceLookup {
  public:
@@ -118,6 +125,7 @@ class SourceLookup {
     // so that they hide no other.
     std::vector<std::pair<SourceKey, const proto::SourceRow*>> rows;
     for (const SourceKey& key : changed_keys_) rows.emplace_back(key, &result_.sources[key].row);
+    provenance::CandidateFilter filter = make_candidate_filter(files);
     match_rows(rows, files);
     for (const proto::Partition* const partition : list_near_partitions()) {
       for (const std::string& table_id : view_.list_table_ids(*partition)) {
@@ -125,7 +133,9 @@ class SourceLookup {
         rows.clear();
         for (int index = 0; index < table.rows_size(); ++index) {
           SourceKey key(table_id, index);
-          if (table.rows(index).has_original() || changed_keys_.contains(key)) continue;
+          if (table.rows(index).has_original() || changed_keys_.contains(key) ||
+              !filter.may_match(table.rows(index).file()))
+            continue;
           rows.emplace_back(std::move(key), &table.rows(index));
         }
         match_rows(rows, files);
@@ -147,15 +157,19 @@ class SourceLookup {
       }
     }
     if (files.empty() || options_.are_files_sorted) return {};
+    provenance::CandidateFilter filter = make_candidate_filter(files);
     std::vector<proto::SourceFile> ranges;
     std::vector<const proto::DatasetOutput*> outputs;  // Of each of `ranges`.
     for (const proto::Partition* const partition : list_near_partitions()) {
       for (const proto::DatasetOutput& output : partition->outputs()) {
         RS_ASSIGN_OR_RETURN(auto samples, read_range_samples(view_.root_url, output));
-        std::ranges::move(samples, std::back_inserter(ranges));
+        for (proto::SourceFile& sample : samples) {
+          if (filter.may_match(sample)) ranges.push_back(std::move(sample));
+        }
         outputs.resize(ranges.size(), &output);
       }
     }
+    if (ranges.empty()) return {};
     std::vector<provenance::Source> sources;
     sources.reserve(ranges.size() + files.size());
     for (const proto::SourceFile& range : ranges) sources.push_back({.file = &range});

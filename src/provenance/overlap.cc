@@ -172,12 +172,23 @@ void compute_index_keys(const proto::SourceFile& file, std::vector<IndexKey>& ke
   };
   const proto::ContentDigest& digest = file.digest();
   keys.clear();
-  for (const uint32_t entry : digest.sketch()) {
-    if ((entry & kRepeatedRecordFlag) == 0) add_key(entry, kSketch, /*is_weak=*/true);
-  }
-  for (const uint32_t hash : digest.windows().hashes()) {
-    if (hash != kEmptyWindowHash) add_key(hash, kWindow, /*is_weak=*/true);
-  }
+  // Nearly all keys are of these two kinds, whose values are hashes already.
+  const auto add_samples = [&](const auto& values, uint64_t seed, const auto& is_used) {
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;  // 2^64 divided by the golden ratio.
+    size_t count = keys.size();
+    keys.resize(count + values.size());
+    IndexKey* const first_key = keys.data();
+    for (const uint32_t value : values) {
+      first_key[count] = {static_cast<uint32_t>((seed << 32 | value) * kMultiplier >> 32),
+                          /*is_weak=*/true};
+      count += static_cast<size_t>(is_used(value));
+    }
+    keys.resize(count);
+  };
+  add_samples(digest.sketch(), kSketch,
+              [](uint32_t entry) { return (entry & kRepeatedRecordFlag) == 0; });
+  add_samples(digest.windows().hashes(), kWindow,
+              [](uint32_t hash) { return hash != kEmptyWindowHash; });
   size_t index = 0;
   for (const uint32_t hash : get_segment_hashes(digest)) add_segment_key(index++, hash);
   for (const uint32_t hash : get_identifying_body(digest)) {
