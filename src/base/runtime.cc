@@ -11,7 +11,11 @@ namespace rangesort {
 
 SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
 
-void release_free_memory() { ::malloc_trim(0); }
+void release_free_memory() {
+  // A small job would only take its pages again, with a fault for each.
+  constexpr size_t kMinFreeBytes = 16 << 20;
+  if (::mallinfo2().fordblks >= kMinFreeBytes) ::malloc_trim(0);
+}
 
 void start_detached_thread(std::function<void()> function) {
   start_thread<std::thread>(std::move(function)).detach();

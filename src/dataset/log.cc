@@ -1,8 +1,10 @@
 #include "dataset/log.h"
 
 #include <absl/strings/numbers.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <optional>
 
 #include "base/fault_injection.h"
@@ -73,7 +75,10 @@ Result<std::optional<uint64_t>> find_last_entry_of_block(storage::Storage& stora
   }
   uint64_t version = (first_version / kBlockEntryCount + 1) * kBlockEntryCount;
   while (version-- > first_version) {
-    const Status status = storage.get_file_info(get_entry_url(root_url, version)).status();
+    const std::string url = get_entry_url(root_url, version);
+    // The storage confirms an absence with 20 system calls, but this search may be stale.
+    if (::access(url.c_str(), F_OK) != 0 && errno == ENOENT) continue;
+    const Status status = storage.get_file_info(url).status();
     if (status.ok()) return version;
     RS_RETURN_IF_ERROR(storage::ignore_not_found(status));
   }
