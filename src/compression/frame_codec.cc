@@ -92,8 +92,11 @@ Result<size_t> RawFrameEncoder::produce_bytes(std::span<std::byte> space,
   return field_bytes + size_bytes;
 }
 
-FrameDecoder::FrameDecoder() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
+FrameDecoder::FrameDecoder(bool checks_checksums) : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
   RS_CHECK(context_ != nullptr);
+  if (checks_checksums) return;
+  RS_CHECK(ZSTD_isError(ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_forceIgnoreChecksum,
+                                               ZSTD_d_ignoreChecksum)) == 0);
 }
 
 Status FrameDecoder::decode_frame(std::span<const std::byte> frame, std::span<std::byte> content) {

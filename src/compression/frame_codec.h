@@ -69,7 +69,8 @@ class RawFrameEncoder {
 // Not thread-safe.
 class FrameDecoder {
  public:
-  FrameDecoder();
+  // Without `checks_checksums`, the caller must check the content of each frame.
+  explicit FrameDecoder(bool checks_checksums = true);
 
   // Returns kDataLoss unless `frame` is valid and fills `content` exactly.
   Status decode_frame(std::span<const std::byte> frame, std::span<std::byte> content);

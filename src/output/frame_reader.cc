@@ -23,7 +23,7 @@ Status FrameReader::read_blocks(uint64_t offset_bytes, std::span<std::byte> reco
     heap_workspace = std::make_unique_for_overwrite<std::byte[]>(size_bytes);
     workspace = {heap_workspace.get(), size_bytes};
   }
-  compression::FrameDecoder decoder;
+  compression::FrameDecoder decoder(checks_checksums_);
   std::span<std::byte> frames;
   for (size_t index = 0; index + 1 < offsets.size(); ++index) {
     if (frames.empty()) {

@@ -18,8 +18,13 @@ class FrameReader {
  public:
   // `file` has been passed to describe_range_content. The reader keeps the offsets of a read's
   // frames and of `max_cached_count` more on each side, and reads the seek table again for others.
-  FrameReader(proto::InputFile file, uint64_t block_bytes, uint64_t max_cached_count = UINT32_MAX)
-      : file_(std::move(file)), block_bytes_(block_bytes), max_cached_count_(max_cached_count) {}
+  // `checks_checksums` is as for FrameDecoder.
+  FrameReader(proto::InputFile file, uint64_t block_bytes, uint64_t max_cached_count = UINT32_MAX,
+              bool checks_checksums = true)
+      : file_(std::move(file)),
+        block_bytes_(block_bytes),
+        max_cached_count_(max_cached_count),
+        checks_checksums_(checks_checksums) {}
 
   // Fills `records` with whole blocks from `offset_bytes` of the decompressed file. Returns
   // kDataLoss if a frame or the seek table is corrupt. `workspace` is empty, so that the heap is
@@ -36,6 +41,7 @@ class FrameReader {
   const proto::InputFile file_;
   const uint64_t block_bytes_;
   const uint64_t max_cached_count_;
+  const bool checks_checksums_;
   Mutex mutex_;
   size_t first_cached_index_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<uint64_t> cached_offsets_ ABSL_GUARDED_BY(mutex_);

@@ -5,6 +5,7 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <boost/iterator/iterator_facade.hpp>
 
 #include "base/refusal_reason.h"
 #include "base/utf8.h"
@@ -35,8 +36,40 @@ std::string format_checksum_suffix(std::string_view prefix) {
                      kDocumentEnd);
 }
 
-// The parser buffers all text from the start of one string to the start of the next.
-Status check_token_sizes(std::string_view content) {
+// A string without escapes, such as base64, which the parser would check and copy byte by byte.
+struct LongString {
+  size_t index;  // Among all strings of the document, with the names of members.
+  std::string_view text;
+};
+
+// Iterates over a document as if its long strings were empty.
+class SkippingIterator
+    : public boost::iterator_facade<SkippingIterator, const char, std::forward_iterator_tag> {
+ public:
+  SkippingIterator(const char* position, std::span<const LongString> strings)
+      : position_(position), strings_(strings) {}
+
+  const char& dereference() const { return *position_; }
+  bool equal(const SkippingIterator& other) const { return position_ == other.position_; }
+  void increment() {
+    ++position_;
+    if (!strings_.empty() && position_ == strings_.front().text.data()) [[unlikely]] {
+      position_ += strings_.front().text.size();
+      strings_ = strings_.subspan(1);
+    }
+  }
+
+ private:
+  const char* position_;
+  std::span<const LongString> strings_;  // Those after position_.
+};
+
+// Also limits the size of tokens: the parser buffers all text from the start of one string to the
+// start of the next.
+Result<std::vector<LongString>> find_long_strings(std::string_view content) {
+  constexpr size_t kMinLongStringBytes = 512;
+  std::vector<LongString> strings;
+  size_t string_count = 0;
   bool is_in_string = false;
   for (size_t token_offset = 0, offset = 0; offset < content.size(); ++offset) {
     offset = std::min(content.find('"', offset), content.size());
@@ -47,16 +80,26 @@ Status check_token_sizes(std::string_view content) {
     }
     // An odd number of backslashes escapes the quote. The string's own quote ends the search.
     if (is_in_string && (offset - content.find_last_not_of('\\', offset - 1)) % 2 == 0) continue;
+    if (is_in_string && offset < content.size()) {
+      const std::string_view text = content.substr(token_offset + 1, offset - token_offset - 1);
+      if (text.size() >= kMinLongStringBytes && needs_no_escapes(text))
+        strings.push_back({string_count, text});
+      ++string_count;
+    }
     is_in_string = !is_in_string;
     token_offset = offset;
   }
-  return absl::OkStatus();
+  return strings;
 }
 
 class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
  public:
-  DocumentBuilder(std::span<const StreamedArray> arrays, Status& element_error)
-      : arrays_(arrays), element_counts_(arrays.size()), element_error_(element_error) {}
+  DocumentBuilder(std::span<const LongString> long_strings, std::span<const StreamedArray> arrays,
+                  Status& element_error)
+      : long_strings_(long_strings),
+        arrays_(arrays),
+        element_counts_(arrays.size()),
+        element_error_(element_error) {}
 
   Result<InputJson> get_result() && {
     RS_RETURN_IF_ERROR(error_);
@@ -71,11 +114,13 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
   bool binary(binary_t&) override { return record_error("not valid JSON"); }
 
   bool string(std::string& value) override {
+    restore_string(value);
     retained_bytes_ += value.size();
     return add_scalar(value);
   }
 
   bool key(std::string& name) override {
+    restore_string(name);
     retained_bytes_ += name.size();
     member_name_ = name;
     return true;
@@ -95,10 +140,18 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
   }
 
   bool parse_error(size_t offset, const std::string&, const InputJson::exception&) override {
-    return record_error(fmt::format("not valid JSON at offset_bytes={}", offset));
+    return record_error(fmt::format("not valid JSON at offset_bytes={}", offset + skipped_bytes_));
   }
 
  private:
+  void restore_string(std::string& text) {
+    const size_t index = string_count_++;
+    if (long_strings_.empty() || long_strings_.front().index != index) return;
+    text = long_strings_.front().text;
+    skipped_bytes_ += text.size();
+    long_strings_ = long_strings_.subspan(1);
+  }
+
   bool record_error(const std::string& message) {
     error_ = Status(StatusCode::kDataLoss, message);
     return false;
@@ -151,6 +204,9 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
     return true;
   }
 
+  std::span<const LongString> long_strings_;  // Those that the parser has not reported yet.
+  size_t string_count_ = 0;
+  size_t skipped_bytes_ = 0;
   std::span<const StreamedArray> arrays_;
   std::vector<uint64_t> element_counts_;  // For each of arrays_.
   Status& element_error_;
@@ -324,9 +380,10 @@ bool JsonField::require(bool condition, std::string_view expected) const {
 
 Result<InputJson> parse_document(std::string_view content, std::span<const StreamedArray> arrays,
                                  Status& element_error) {
-  RS_RETURN_IF_ERROR(check_token_sizes(content));
-  DocumentBuilder builder(arrays, element_error);
-  InputJson::sax_parse(content, &builder);
+  RS_ASSIGN_OR_RETURN(const std::vector<LongString> strings, find_long_strings(content));
+  DocumentBuilder builder(strings, arrays, element_error);
+  InputJson::sax_parse(SkippingIterator(content.data(), strings),
+                       SkippingIterator(content.data() + content.size(), {}), &builder);
   return std::move(builder).get_result();
 }
 

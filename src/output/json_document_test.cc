@@ -41,6 +41,25 @@ TEST(JsonDocumentTest, StreamsElementsAndKeepsOtherMembers) {
   EXPECT_THAT(values, testing::ElementsAre(0, 1, 2));
 }
 
+TEST(JsonDocumentTest, AgreesWithTheLibraryOnLongStrings) {
+  const std::string text(600, 'a');
+  const std::string document =
+      fmt::format(R"({{"{0}":"{0}b","c":["","\"{0}\\","{0}\n",7,"é{0}","{0}d"],"e":"{0}"}})", text);
+  // Truncations, and replacements of one byte.
+  for (size_t offset = 0; offset <= document.size(); ++offset) {
+    if (offset % 100 != 0 && document.compare(offset - 1, 3, "aaa") == 0) continue;
+    for (const std::string_view byte : {"", "\"", "\\", "\n", "\xff", "x"}) {
+      std::string content = document.substr(0, offset).append(byte);
+      if (!byte.empty() && offset < document.size()) content += document.substr(offset + 1);
+      Status element_error;
+      const Result<InputJson> parsed = parse_document(content, {}, element_error);
+      const InputJson expected = InputJson::parse(content, nullptr, /*allow_exceptions=*/false);
+      ASSERT_EQ(parsed.ok(), !expected.is_discarded()) << content;
+      ASSERT_TRUE(!parsed.ok() || *parsed == expected) << content;
+    }
+  }
+}
+
 TEST(JsonDocumentTest, RefusesDocumentsThatWouldExhaustMemory) {
   const StreamedArray array = {"items", 1000, [](const JsonField&) {}};
   const std::pair<std::string, std::string> test_cases[] = {

@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "base/refusal_reason.h"
+#include "base/s3_url.h"
 #include "output/block_checksums.h"
 #include "output/block_index.h"
 #include "output/columns.h"
@@ -267,7 +268,12 @@ void describe_range_content(const Manifest& manifest, const ManifestRange& range
 
 Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
                        std::span<proto::InputFile> files) {
-  return run_in_parallel(ranges.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+  // On a file system, starting a thread costs as much as pinning several files.
+  constexpr size_t kLocalFilesPerThread = 32;
+  const size_t thread_count =
+      std::min(kStorageConcurrency,
+               is_s3_url(output_url) ? SIZE_MAX : ranges.size() / kLocalFilesPerThread + 1);
+  return run_in_parallel(ranges.size(), thread_count, [&](size_t index, size_t) -> Status {
     if (files[index].url().empty()) {
       RS_ASSIGN_OR_RETURN(files[index], pin_range_file(output_url, ranges[index]));
     }

@@ -32,7 +32,8 @@ RangeReader::RangeReader(proto::InputFile file, const RangeBlocks& blocks)
     : file_(std::move(file)), blocks_(blocks) {
   if (proto::is_compressed(file_)) {
     frames_ = std::make_unique<FrameReader>(
-        file_, uint64_t{blocks.block_unit_count} * blocks.unit_size, blocks.max_cached_frame_count);
+        file_, uint64_t{blocks.block_unit_count} * blocks.unit_size, blocks.max_cached_frame_count,
+        blocks.checks_frames || blocks.checksums == nullptr);
   }
 }
 

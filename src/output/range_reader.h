@@ -58,6 +58,9 @@ struct RangeBlocks {
   uint64_t checksum_offset_bytes = 0;
   bool has_block_index = false;
   uint64_t max_cached_frame_count = UINT32_MAX;  // See FrameReader.
+  // The block checksums prove the records. Those of the frames show that `zstd -d` accepts the
+  // file.
+  bool checks_frames = true;
 };
 
 // A block is the smallest part of the file that can be read and checked. Intervals count units.

@@ -77,7 +77,8 @@ ExternalFile::ExternalFile(const output::OutputFormat& format, const proto::Inpu
                .checksums = checksums_.get(),
                .checksum_offset_bytes = get_range().checksum_offset_bytes(),
                .has_block_index = format.is_text(),
-               .max_cached_frame_count = cached_block_count}) {}
+               .max_cached_frame_count = cached_block_count,
+               .checks_frames = false}) {}
 
 uint64_t ExternalFile::round_to_block(uint64_t offset, uint64_t min_offset) const {
   const uint64_t start = reader_.find_block(header_bytes_ + offset).begin;
