@@ -50,7 +50,8 @@ struct CostModel {
   // CPU seconds per byte. Sorting and merging each use one thread.
   double sort_cpu_cost = 1.95e-9;
   double merge_cpu_cost = 1.95e-9;
-  double verify_cpu_cost = 0.6e-9;  // Of the read-back, without decompression.
+  double verify_cpu_cost = 0.6e-9;         // Of the read-back, without decompression.
+  double external_read_cpu_cost = 0.9e-9;  // To decode and check a sorted output's blocks.
   double get_cpu_cost = 0.6e-9;
   double put_cpu_cost = 0.6e-9;
   double exchange_cpu_cost = 1.2e-9;  // Per stored byte, at both ends together.

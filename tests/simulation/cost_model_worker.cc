@@ -398,7 +398,9 @@ double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
         costs_.store_latency_seconds / (is_external ? kStorageConcurrency : 1);
     const double file_bytes = step.size_bytes * (is_input || is_external ? costs_.input_fraction
                                                                          : costs_.output_fraction);
-    const double thread_cpu_cost = is_get ? costs_.verify_cpu_cost : costs_.merge_cpu_cost;
+    const double read_cpu_cost =
+        is_external ? costs_.external_read_cpu_cost : costs_.verify_cpu_cost;
+    const double thread_cpu_cost = is_get ? read_cpu_cost : costs_.merge_cpu_cost;
     const double charged_bytes = file_bytes + step.request_count * costs_.store_request_bytes;
     SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
     return std::max(
