@@ -23,7 +23,6 @@ import signal
 import statistics
 import subprocess
 import time
-from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -64,12 +63,13 @@ class Month(contextlib.ExitStack):
         self.directory = options.directory / "run"
         self.root = self.directory / "sorted"
         self.version = 0
+        self.cpu_seconds_by_kind: dict[str, dict[str, float]] = {}  # And then by role.
         self._options = options
         self._staging_directory = staging_directory
         self._address = find_free_address()
         self._workers: dict[int, subprocess.Popen[str]] = {}
         self._processes: list[tuple[str, subprocess.Popen[str]]] = []  # With their roles.
-        self._reaped_cpu_seconds: Counter[str] = Counter()
+        self._reaped_cpu_seconds: dict[str, float] = collections.defaultdict(float)
         self._generator = random.Random(1)
         self._job_count = 0
         self._compaction_ids: set[str] = set()
@@ -95,12 +95,17 @@ class Month(contextlib.ExitStack):
         return json.loads(run_command([self._options.binary, *arguments, "--json",
                                        "--coordinator", self._address]))
 
-    def read_cpu_seconds(self) -> Counter[str]:
-        """Returns the CPU time so far of the processes of each role."""
-        seconds = self._reaped_cpu_seconds.copy()
+    def count_cpu_seconds(self, kind: str) -> None:
+        """Adds the CPU time since the previous call to `cpu_seconds_by_kind[kind]`."""
+        totals = collections.defaultdict(float, self._reaped_cpu_seconds)
         for role, process in self._processes:
-            seconds[role] += read_process_cpu_seconds(process.pid)
-        return seconds
+            totals[role] += read_process_cpu_seconds(process.pid)
+        for role, seconds in totals.items():
+            counted_seconds = sum(by_role.get(role, 0)
+                                  for by_role in self.cpu_seconds_by_kind.values())
+            if seconds - counted_seconds > 1e-6:
+                by_role = self.cpu_seconds_by_kind.setdefault(kind, {})
+                by_role[role] = by_role.get(role, 0) + seconds - counted_seconds
 
     def _reap_process(self, process: "subprocess.Popen[str]") -> int:
         """Returns its exit status."""
@@ -257,20 +262,12 @@ def main() -> None:
     models: dict[int, dict[str, Digest]] = {}
     model: dict[str, Digest] = {}
     seconds_by_kind = collections.defaultdict(list)
-    cpu_seconds_by_kind: dict[str, Counter[str]] = collections.defaultdict(Counter)
     start_cpu_seconds = get_child_cpu_seconds()
     with Month(options, staging_directory) as month:
         month.start()
-        counted_cpu_seconds: Counter[str] = Counter()
-
-        def count_cpu_seconds(kind: str) -> None:
-            difference = month.read_cpu_seconds() - counted_cpu_seconds
-            cpu_seconds_by_kind[kind] += difference
-            counted_cpu_seconds.update(difference)
-
         for change in changes:
             seconds_by_kind[change.kind].append(month.apply_change(change))
-            count_cpu_seconds(change.kind)
+            month.count_cpu_seconds(change.kind)
             model = models[month.version] = {**model, change.partition: apply_to_model(
                 change, digests, model.get(change.partition, (0, 0)))}
         close_time = time.monotonic()
@@ -278,14 +275,14 @@ def main() -> None:
                          "--output", month.directory / "closed")
         close_seconds = time.monotonic() - close_time
         seconds_by_kind["export"].append(close_seconds)
-        count_cpu_seconds("export")
+        month.count_cpu_seconds("export")
         jobs = month.run_client("status")["jobs"]
     cpu_seconds = get_child_cpu_seconds() - start_cpu_seconds
     for kind, times in seconds_by_kind.items():
         print(f"{kind} count={len(times)} median_seconds={statistics.median(times):.2f} "
               f"max_seconds={max(times):.2f}", *(
-                  f"{role}_cpu_seconds={seconds:.1f}"
-                  for role, seconds in sorted(cpu_seconds_by_kind[kind].items())), flush=True)
+                  f"{role}_cpu_seconds={seconds:.1f}" for role, seconds in
+                  sorted(month.cpu_seconds_by_kind.get(kind, {}).items())), flush=True)
     print(f"jobs={len(jobs)} jobs_with_lost_workers="
           f"{sum(job['workers']['lost'] > 0 for job in jobs)} close_seconds={close_seconds:.1f} "
           f"delivered_gb={delivered_gb:.1f} cpu_seconds={cpu_seconds:.1f} "
