@@ -247,10 +247,13 @@ class DatasetWorkload(Workload):
             self._export_version(tag, table)
 
     def _export_version(self, tag: str, table: Table) -> None:
+        rule = self.schema.draw_rule(self.key)
         self.run_command("dataset", "export", self._root, *self.coordinator_option, "--as-of", tag,
                          "--output", self.storage.get_url(f"load/outputs/{tag}"),
-                         *self.draw_output_options(), may_kill=True)
-        self.check_output(f"load/outputs/{tag}", table, self.key)
+                         *self.schema.get_rule_options(rule), *self.draw_output_options(),
+                         may_kill=True)
+        self.check_output(f"load/outputs/{tag}", self.schema.drop_duplicates(table, rule), self.key)
+        self.count_rule("export", rule)
         self.coverage["changes", "export"] += 1
 
     def _sort_dataset(self) -> None:
@@ -260,9 +263,12 @@ class DatasetWorkload(Workload):
         self.check_content("pinned_outputs_are_the_version", self.read_records(self._root),
                            self.schema.sort_table(table, self.key).join_records(), urls)
         for index, key in enumerate((self.key, self.schema.draw_key()) if len(table) else ()):
+            rule = self.schema.draw_rule(key)
             self.run_command(
                 "submit", *self.coordinator_option, *self.schema.get_options(key),
                 "--input", self._root, "--output", self.storage.get_url(f"load/outputs/{index}"),
                 "--expect-records", len(table), *self.draw_output_options(), *self.storage_options,
-                may_kill=True)
-            self.check_output(f"load/outputs/{index}", self.schema.sort_table(table, key), key)
+                *self.schema.get_rule_options(rule), may_kill=True)
+            self.check_output(f"load/outputs/{index}", self.schema.drop_duplicates(
+                self.schema.sort_table(table, key), rule), key)
+            self.count_rule("submit", rule)

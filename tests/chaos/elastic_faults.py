@@ -55,8 +55,8 @@ class ElasticFaultInjector(FaultInjector):
 
     def list_faults(self) -> list[Callable[[], Any]]:
         return [*super().list_faults(), *3 * [
-            self.add_workers, self.drain_worker, self.preempt_workers, self.damage_stored_run,
-            self.fail_storage_requests]]
+            self.add_workers, self.drain_worker, self.preempt_workers, self.pause_workers,
+            self.damage_stored_run, self.fail_storage_requests]]
 
     def add_workers(self) -> list[str]:
         count = len(self._cluster.workers)
@@ -74,6 +74,9 @@ class ElasticFaultInjector(FaultInjector):
     def preempt_workers(self) -> list[str]:
         workers = self._cluster.workers
         return [self.wipe_scratch() for _ in range((len(workers) + 1) // 2)]
+
+    def pause_workers(self) -> list[str]:
+        return [self.pause_worker() for _ in range(len(self._cluster.workers) // 3 + 1)]
 
     def damage_stored_run(self) -> str | None:
         storage = self._cluster.storage

@@ -1,5 +1,6 @@
 """A prepared job whose input changes, urgent jobs beside it, and then a merge of their outputs."""
 
+import dataclasses
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from chaos.elastic_faults import ElasticFaultInjector
-from chaos.record_tables import Key, Table, concatenate_tables
+from chaos.record_tables import DuplicateRule, Key, Table, concatenate_tables
 from chaos.workload import ENCODERS, Workload
 from support.process import wait_until
 
@@ -19,6 +20,8 @@ MAX_RANGE_RATIO = 1.1
 class JobWorkload(Workload):
     def write_input(self) -> None:
         generator = self.generator
+        self._has_small_scratch = False
+        self._rules: dict[str, DuplicateRule] = {}  # By output.
         table = self.schema.draw_table(self.record_count, generator.choice((0, 0.02, 0.3)))
         if generator.random() < 0.15:
             table = self.schema.sort_table(table, self.key)
@@ -31,6 +34,7 @@ class JobWorkload(Workload):
 
     def start_cluster(self, injector: ElasticFaultInjector) -> list[str]:
         if self.storage_options and self.generator.random() < 0.4:
+            self._has_small_scratch = True
             input_bytes = self.record_count * self.schema.mean_record_bytes
             injector.worker_options += ["--scratch-limit",
                                         input_bytes // self.generator.choice((8, 50))]
@@ -66,22 +70,31 @@ class JobWorkload(Workload):
         self._write_input_file(index)
 
     def _submit_job(self, inputs: list[str], output: str, key: Key, *options: Any) -> dict:
+        rule = self.schema.draw_rule(key)
+        if self._has_small_scratch:  # The records of one key are compared in scratch.
+            rule = dataclasses.replace(rule, skips_identical_records=False)
+        rule = self._rules.setdefault(output, rule)
         # Repeated records can make small files overlap.
         return self.run_json(
             "submit", *self.coordinator_option, *self.schema.get_options(key),
             "--input", *map(self.storage.get_url, inputs), "--duplicate-files", "keep",
             "--output", self.storage.get_url(f"load/outputs/{output}"),
-            *self.storage_options, *options, may_kill=True)
+            *self.schema.get_rule_options(rule), *self.storage_options, *options, may_kill=True)
 
     def _check_job(self, output: str, tables: list[Table], key: Key) -> Table:
         """Returns the output's records."""
-        expected = self.schema.sort_table(concatenate_tables(tables), key)
+        rule, table = self._rules[output], self.schema.sort_table(concatenate_tables(tables), key)
+        expected = self.schema.drop_duplicates(table, rule)
         manifest = self.check_output(f"load/outputs/{output}", expected, key)
+        self.count_rule("submit", rule)
+        self.check_promise("dropped_count", len(table) - len(expected) == manifest.get(
+            "deduplication", {}).get("dropped_record_count", 0), output)
         self.check_promise("no_false_warning", not any(
             manifest[name] for name in ("late_files", "changed_files", "omitted_files",
                                         "removed_sources", "input_warning")), output)
         counts = [entry["record_count"] for entry in manifest["ranges"]]
-        if self.schema.is_fixed and np.mean(counts) >= MIN_BALANCED_RECORD_COUNT:
+        if (self.schema.is_fixed and rule == DuplicateRule() and
+                np.mean(counts) >= MIN_BALANCED_RECORD_COUNT):
             self.check_promise("balance", max(counts) <= MAX_RANGE_RATIO * np.mean(counts), counts)
         self.check_promise("verify", self.run_json(
             "verify", self.storage.get_url(f"load/outputs/{output}"))["ok"], output)

@@ -25,6 +25,15 @@ Key = tuple[KeyField, ...]
 
 
 @dataclasses.dataclass(frozen=True)
+class DuplicateRule:
+    """Without `unique_fields` and `skips_identical_records`, it keeps every record."""
+
+    unique_fields: Key = ()
+    keeps_last: bool = False
+    skips_identical_records: bool = False
+
+
+@dataclasses.dataclass(frozen=True)
 class Table:
     records: np.ndarray  # Of bytes objects.
     value_indexes: np.ndarray  # For each record and column, into the column's pool.
@@ -79,6 +88,20 @@ class Schema:
             KeyField(index, generator.random() < 0.3, not self.is_fixed and generator.random() < .3)
             for index in indexes[:generator.randint(1, COLUMN_COUNT)])
 
+    def draw_rule(self, key: Key) -> DuplicateRule:
+        generator = self._generator
+        fields = key[:generator.choice((len(key), generator.randint(1, len(key))))]
+        return generator.choice((
+            DuplicateRule(), DuplicateRule(), DuplicateRule(skips_identical_records=True),
+            DuplicateRule(fields, generator.random() < 0.5, generator.random() < 0.2)))
+
+    def get_rule_options(self, rule: DuplicateRule) -> list[str]:
+        options = ["--duplicate-records", "skip"] if rule.skips_identical_records else []
+        if rule.unique_fields:
+            options += ["--unique", ",".join(map(self.get_field_name, rule.unique_fields)),
+                        "--keep", "last" if rule.keeps_last else "first"]
+        return options
+
     def get_field_name(self, field: KeyField) -> str:
         index = field.column_index
         return str(index + 1) if self.format == "lines" else self.columns[index].name
@@ -121,6 +144,18 @@ class Schema:
 
     def sort_table(self, table: Table, key: Key) -> Table:
         return table[np.lexsort(self.compute_key_ranks(table, key).T[::-1])]
+
+    def drop_duplicates(self, sorted_table: Table, rule: DuplicateRule) -> Table:
+        if rule.unique_fields:
+            ranks = self.compute_key_ranks(sorted_table, rule.unique_fields)
+            differs = (ranks[1:] != ranks[:-1]).any(axis=1)
+            return sorted_table[np.r_[differs, True] if rule.keeps_last else np.r_[True, differs]]
+        if not rule.skips_identical_records:
+            return sorted_table
+        first_indexes: dict[bytes, int] = {}
+        for index, record in enumerate(sorted_table.records):
+            first_indexes.setdefault(record, index)
+        return sorted_table[np.array(list(first_indexes.values()))]
 
     def split_records(self, content: bytes) -> list[bytes]:
         """`content` has no header."""

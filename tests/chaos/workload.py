@@ -7,6 +7,7 @@ import json
 import random
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -16,7 +17,7 @@ import xxhash
 from chaos.checker import IndexedHistory, check_memory_budget, check_no_crash
 from chaos.elastic_faults import RUN_STORAGE_PATH, ElasticFaultInjector
 from chaos.history import History, read_history
-from chaos.record_tables import Key, Schema, Table
+from chaos.record_tables import DuplicateRule, Key, Schema, Table
 from support.cluster import BINARY, CRASH_PATTERN, Cluster
 from support.compressors import COMPRESSORS, compress_seekable, run_compressor
 from support.process import TIMEOUT_SECONDS, wait_until
@@ -42,8 +43,9 @@ class Workload:
         self.schema = Schema(self.generator)
         self.key = self.schema.draw_key()
         self.record_count = max(1000, int(megabytes * 1e6 / self.schema.mean_record_bytes))
-        self.environment = cluster.environment
+        self.environments = [cluster.environment]  # Each command draws one.
         self.coordinator_option: list[str] = []
+        self.has_restored_state: Callable[[], bool] = lambda: False
         self.storage_options: list[str] = []
         if self.generator.random() < 0.6:
             self.storage_options = ["--run-storage", self.storage.get_url(RUN_STORAGE_PATH)]
@@ -102,8 +104,8 @@ class Workload:
             is_killed = may_kill and self.generator.random() < 0.25
             try:
                 result = subprocess.run(
-                    [BINARY, *command], env=self.environment, stdin=subprocess.DEVNULL,
-                    capture_output=True,
+                    [BINARY, *command], env=self.generator.choice(self.environments),
+                    stdin=subprocess.DEVNULL, capture_output=True,
                     timeout=self.generator.uniform(0.02, 1) if is_killed else deadline - start)
             except subprocess.TimeoutExpired as error:
                 self.history.record_event("fault", start, kind="kill_client", target=command,
@@ -114,7 +116,10 @@ class Workload:
                 "command", start, arguments=command, exit_status=result.returncode,
                 stderr=result.stderr[-4000:],
                 reply=result.stdout[:20_000].decode() if "--json" in command else None)
-            if result.returncode != UNKNOWN_OUTCOME:
+            # A state backup may be from before the command that continued a prepared job.
+            is_forgotten = (result.returncode == 1 and self.has_restored_state() and
+                            b'"state":"prepared"' in result.stdout)
+            if result.returncode != UNKNOWN_OUTCOME and not is_forgotten:
                 break
             time.sleep(0.2)
         has_crashed = CRASH_PATTERN.search(result.stderr)
@@ -154,6 +159,11 @@ class Workload:
         """Checks the shards and some lookups of `read ARGUMENTS`."""
         if len(expected) == 0:
             return
+        self._check_lookups(arguments, expected, key)
+        rule = self.schema.draw_rule(key)
+        arguments = [*arguments, *self.schema.get_rule_options(rule)]
+        expected = self.schema.drop_duplicates(expected, rule)
+        self.count_rule("read", rule)
         ranks = self.schema.compute_key_ranks(expected, key)
         shard_count = self.generator.randint(2, 5)
         shards = [self.read_records(*arguments, "--shard", f"{index}/{shard_count}")
@@ -164,6 +174,13 @@ class Workload:
         starts = np.searchsorted(ends, np.cumsum([len(shard) for shard in shards]), "right")
         self.check_promise("shard_divides_no_value", all(
             ranks[start - 1, 0] != ranks[start, 0] for start in starts if 0 < start < len(ranks)))
+
+    def count_rule(self, command: str, rule: DuplicateRule) -> None:
+        if rule != DuplicateRule():
+            self.coverage["deduplications", command] += 1
+
+    def _check_lookups(self, arguments: list[Any], expected: Table, key: Key) -> None:
+        ranks = self.schema.compute_key_ranks(expected, key)
         for _ in range(3):
             index = self.generator.randrange(len(expected))
             fields = key[:self.generator.randint(1, len(key))]
@@ -197,8 +214,11 @@ def run_workload(workload_type: type[Workload], cluster: Cluster, seed: int,
     history_path = cluster.directory / "logs/history.jsonl"
     with open(history_path, "w") as file, ThreadPoolExecutor(1) as executor:
         history = History(file)
-        injector = ElasticFaultInjector(cluster, history, random.Random(seed))
         workload = workload_type(cluster, history, seed, megabytes)
+        injector = ElasticFaultInjector(cluster, history, random.Random(seed))
+        # The proxy for S3 faults is slow, so only a fifth of the commands use it.
+        workload.environments = [*4 * workload.environments, cluster.environment]
+        workload.has_restored_state = injector.has_restored_state
         workload.write_input()
         workload.coordinator_option = ["--coordinator", ",".join(workload.start_cluster(injector))]
 
