@@ -37,5 +37,24 @@ TEST(HedgingPolicyTest, HedgesAreLimitedToOneBurstAndATenthOfTheReads) {
   EXPECT_EQ(start_all_hedges(policy), 5);
 }
 
+TEST(HedgingPolicyTest, StallIntervalFollowsTheMedianLatency) {
+  HedgingPolicy policy;
+  EXPECT_EQ(policy.get_stall_interval(), 2s);
+  record_latencies(policy, 10, 100ms);
+  record_latencies(policy, 9, 30s);
+  EXPECT_EQ(policy.get_stall_interval(), 2s);
+  record_latencies(policy, 128, 1s);
+  EXPECT_EQ(policy.get_stall_interval(), 8s);
+}
+
+TEST(HedgingPolicyTest, StallHedgesNeedNoBudgetAndAreASecondApart) {
+  HedgingPolicy policy;
+  start_all_hedges(policy);
+  const std::chrono::steady_clock::time_point time(1h);
+  EXPECT_TRUE(policy.try_start_stall_hedge(time));
+  EXPECT_FALSE(policy.try_start_stall_hedge(time + 999ms));
+  EXPECT_TRUE(policy.try_start_stall_hedge(time + 1s));
+}
+
 }  // namespace
 }  // namespace rangesort::storage

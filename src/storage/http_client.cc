@@ -1,6 +1,7 @@
 #include "storage/http_client.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -8,6 +9,8 @@
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <list>
+
+#include "base/threads.h"
 
 namespace rangesort::storage {
 namespace {
@@ -23,6 +26,13 @@ constexpr size_t kMaxHeaderBytes = 64 * kKiB;
 constexpr size_t kMaxJoinedBodyBytes = 1024 * kKiB;
 // Each proxy on the path may add one. Without a bound, they could postpone the timeout forever.
 constexpr int kMaxInterimReplyCount = 16;
+// MinIO marks a lost host as offline only when a request outlasts a connection attempt of 10 s, and
+// each read waits that long until then. So the other requests of a read that has stalled for
+// kMinLingerWait stay open for up to kLingerTimeout. See journal/lost-store-server.md.
+constexpr std::chrono::seconds kMinLingerWait{8};
+constexpr std::chrono::seconds kLingerTimeout{12};
+// Of one read. With the shortest stall interval, each hedge outlasts kLingerTimeout.
+constexpr size_t kMaxOpenRequestCount = 8;
 
 Status make_reply_error(std::string_view reason) {
   return make_error(StatusCode::kUnavailable, "invalid HTTP reply: {}", reason);
@@ -247,6 +257,24 @@ Exchanges::iterator wait_for_reply(Exchanges& exchanges, Clock::time_point deadl
   }
 }
 
+// Keeps each connection open in the background, until its reply starts or kLingerTimeout ends.
+void linger_exchanges(const Exchanges& exchanges) {
+  if (exchanges.empty()) return;
+  // The duplicates let the thread do without TLS state, which the process's exit may destroy.
+  auto descriptors = std::make_shared<std::vector<FileDescriptor>>();
+  for (const Exchange& exchange : exchanges) {
+    FileDescriptor descriptor(
+        ::fcntl(exchange.get_connection().stream.get_socket(), F_DUPFD_CLOEXEC, 0));
+    if (descriptor.is_open()) descriptors->push_back(std::move(descriptor));
+  }
+  start_thread<std::thread>([descriptors, deadline = Clock::now() + kLingerTimeout] {
+    for (FileDescriptor& descriptor : *descriptors) {
+      net::wait_for_socket(descriptor.get(), POLLIN, deadline);
+      descriptor = FileDescriptor();
+    }
+  }).detach();
+}
+
 // The server may yet answer another request for the same read.
 bool is_transient_failure(const Result<HttpClientResponse>& response) {
   return !response.ok() || response->status_code >= 500 || response->status_code == 429;
@@ -279,29 +307,46 @@ Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
   const Clock::time_point deadline = start_time + timeout;
   const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
       std::min(hedging_policy_.get_delay(), request.max_hedge_delay));
+  const auto stall_interval =
+      std::chrono::ceil<std::chrono::milliseconds>(hedging_policy_.get_stall_interval());
+  Clock::time_point last_request_time = start_time;
   for (size_t request_count = 1;;) {
-    const auto exchange = wait_for_reply(exchanges, std::min(Clock::now() + delay, deadline));
+    const std::chrono::milliseconds wait = std::min(delay, stall_interval);
+    const auto exchange = wait_for_reply(exchanges, std::min(Clock::now() + wait, deadline));
+    const Clock::time_point now = Clock::now();
     if (exchange != exchanges.end()) {
-      const Clock::duration latency = Clock::now() - start_time;
+      const auto latency = std::chrono::ceil<std::chrono::milliseconds>(now - start_time);
       Result<HttpClientResponse> response = exchange->finish(timeout);
       exchanges.erase(exchange);
-      if (response.ok()) {
-        response->longest_wait = std::max(response->longest_wait,
-                                          std::chrono::round<std::chrono::milliseconds>(latency));
+      if (response.ok()) response->longest_wait = std::max(response->longest_wait, latency);
+      if (is_transient_failure(response)) {
+        if (exchanges.empty()) return response;
+        continue;
       }
-      if (!is_transient_failure(response)) hedging_policy_.record_latency(latency);
-      if (!is_transient_failure(response) || exchanges.empty()) return response;
-    } else if (Clock::now() >= deadline) {
+      hedging_policy_.record_latency(latency);
+      if (latency >= kMinLingerWait) linger_exchanges(exchanges);
+      return response;
+    }
+    if (now >= deadline) {
       pool_.record_failure(exchanges.front().get_connection().peer);
+      if (timeout >= kMinLingerWait) linger_exchanges(exchanges);
       return make_stall_error(timeout);
-    } else if (request_count < HedgingPolicy::kMaxRequestCount &&
-               hedging_policy_.try_start_hedge()) {
-      ++request_count;
-      pool_.demote_peer(exchanges.back().get_connection().peer);
-      // No reply is read meanwhile, so this gets a short timeout.
-      Result<HttpConnection> hedge = pool_.open_connection(address, delay, request.stop_token);
-      if (!hedge.ok()) continue;
-      exchanges.emplace_back(pool_, *std::move(hedge), request).send_request(target, delay);
+    }
+    const Clock::duration silence = now - last_request_time;
+    if (!(silence >= delay && request_count < HedgingPolicy::kMaxRequestCount &&
+          hedging_policy_.try_start_hedge()) &&
+        !(silence >= stall_interval && hedging_policy_.try_start_stall_hedge(now))) {
+      continue;
+    }
+    ++request_count;
+    last_request_time = now;
+    pool_.demote_peer(exchanges.back().get_connection().peer);
+    // The first request stays, since a store that is only slow answers it first.
+    if (exchanges.size() == kMaxOpenRequestCount) exchanges.erase(std::next(exchanges.begin()));
+    // No reply is read meanwhile, so this gets a short timeout.
+    Result<HttpConnection> hedge = pool_.open_connection(address, wait, request.stop_token);
+    if (hedge.ok()) {
+      exchanges.emplace_back(pool_, *std::move(hedge), request).send_request(target, wait);
     }
   }
 }

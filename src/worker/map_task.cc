@@ -5,6 +5,7 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "base/s3_url.h"
 #include "input/record_scanner.h"
 #include "input/stored_checksums.h"
 #include "proto/input_file.h"
@@ -29,6 +30,11 @@ Status pin_current_versions(storage::ExtentList& extents) {
   return run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
     proto::Extent& extent = extents[static_cast<int>(index)];
     proto::InputFile& file = *extent.mutable_file();
+    // After the loss of a MinIO server, a HEAD waits for up to 60 s, and a GET for about 10 s.
+    if (is_s3_url(file.url()) && proto::get_stored_bytes(file) > 0) {
+      const Status status = storage::check_readable(file);
+      if (status.ok() || absl::IsUnavailable(status)) return status;
+    }
     RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file.url()));
     const Result<storage::FileInfo> current = storage->get_file_info(file.url());
     if (!current.ok()) return keep_outage(current.status());

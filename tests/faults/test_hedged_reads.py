@@ -1,11 +1,15 @@
 """A store that holds single reads. Without a hedge, they would time out and be retried."""
 
+import itertools
+import select
 import threading
+import time
 
 import numpy as np
 import pytest
 
 from support.checker import check_output
+from support.gated_job import GatedJob
 from support.process import TIMEOUT_SECONDS, wait_until
 from support.records import create_job, make_records
 from support.s3_proxy import enable_tls, insert_s3_proxy, make_error_action
@@ -81,6 +85,41 @@ def test_held_read_is_answered_through_a_hedge(cluster, proxy, job, read, held_c
     assert len(requests) == held_count + 1
     wait_until(lambda: all(hasattr(request, "was_disconnected") for request in requests[:-1]),
                "the held requests are cancelled")
+
+
+def test_stalled_read_keeps_being_hedged_and_its_requests_stay_open(cluster, proxy, job):
+    """MinIO finds a lost host only through requests that are not abandoned for 10 s."""
+    has_job_ended, held_requests = threading.Event(), []
+
+    def hold_early_request(request):
+        request.time = time.monotonic()
+        if request.time > requests[0].time + 8.2:
+            return request.forward_request()
+        held_requests.append(request)
+        assert has_job_ended.wait(TIMEOUT_SECONDS)
+        request.was_open = not select.select([request.connection], [], [], 0)[0]
+        wait_for_disconnection(request)
+
+    requests = add_read_rule(proxy, PATTERNS["read_back"], [hold_early_request] * 8)
+    cluster.start(1)
+    cluster.run_job(job)
+    has_job_ended.set()
+    wait_until(lambda: all(hasattr(request, "was_disconnected") for request in held_requests),
+               "the held requests are closed")
+    assert held_requests and all(request.was_open for request in held_requests)
+    assert "retrying S3 request" not in cluster.read_logs()
+    check_output(job)
+
+
+def test_rerun_of_unchanged_input_sends_no_head(cluster, proxy):
+    """After the loss of a host, MinIO holds a HEAD for up to 60 s."""
+    gated = GatedJob(cluster)
+    victim, _ = gated.add_workers(2)
+    gated.run_to_gate()
+    rule = proxy.add_rule(r"^HEAD /[^/]+/input/", itertools.repeat(forward_request))
+    victim.destroy()
+    assert gated.run_to_success()["maps"]["reruns"] > 0
+    assert rule.match_count == 0
 
 
 def test_first_request_outlasts_failed_hedges(cluster, proxy, job):
