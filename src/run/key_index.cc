@@ -147,6 +147,12 @@ KeyIndexWriter::KeyIndexWriter(const sort::RecordFormat& format, uint64_t unit_c
       buffer_(buffer),
       shape_{.ordinals = {seed | kSeedMarkerBit,
                           std::bit_ceil(kMinRecordBytesPerKey / format.get_unit_size())}} {
+  // Short keys leave a part of the share, which lets smaller ranges be rebalanced without blocks.
+  if (!format.has_rows() && shape_.ordinals.count_ordinals_below(unit_count) < 2 * kMinKeyCount &&
+      shape_.ordinals.stride / 2 * format.get_unit_size() >
+          format.get_key_size() * kKeyIndexSizeDivisor) {
+    shape_.ordinals.stride /= 2;
+  }
   while (shape_.ordinals.count_ordinals_below(unit_count) * format.get_key_size() > buffer.size())
     shape_.ordinals.stride *= 2;
 }

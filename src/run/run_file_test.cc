@@ -7,6 +7,7 @@
 #include "base/aligned_buffer.h"
 #include "base/file_io.h"
 #include "base/random_id.h"
+#include "proto/job.pb.h"
 #include "run/run_reader.h"
 #include "run/run_writer.h"
 #include "sort/checksum.h"
@@ -321,6 +322,20 @@ TEST_F(RunFileTest, KeyIndexHasEveryStrideThKeyInOnePercentOfTheFile) {
     EXPECT_LE(footer.key_index.size_bytes, std::max(summary_.stored_bytes, records_.size()) / 100);
   }
   EXPECT_GT(total_key_count, 1000U);
+}
+
+TEST(KeyIndexWriterTest, OnlySmallRunWithShortKeysGetsHalfTheStride) {
+  std::vector<std::byte> buffer(kMiB);
+  const auto get_stride = [&](const std::string& key, uint64_t record_count) {
+    proto::RecordFormat message;
+    message.set_record_size(100);
+    message.set_key(key);
+    const sort::RecordFormat format = sort::RecordFormat::parse(message).value();
+    return run::KeyIndexWriter(format, record_count, /*seed=*/0, buffer).get_shape().ordinals.stride;
+  };
+  EXPECT_EQ(get_stride("0:10", 40'000), 16U);
+  EXPECT_EQ(get_stride("0:28", 40'000), 32U);
+  EXPECT_EQ(get_stride("0:10", 400'000), 32U);
 }
 
 TEST_F(RunFileTest, DetectsCorruptionOfKeyIndex) {
