@@ -36,6 +36,7 @@ RECORD_SIZE = 100
 URGENT_JOB_COUNT = 10
 URGENT_JOB_BYTES = 1_000_000
 COORDINATOR = ["--coordinator", f"{COORDINATOR_IP}:7400"]
+HTTP_ADDRESS = "127.0.0.1:7398"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -108,9 +109,13 @@ class Job(contextlib.ExitStack):
         self._output_url = f"s3://scans/sorted/{secrets.token_hex(4)}"
         self._job_id = ""
         self._loss_count = 0
+        self._http_token = secrets.token_hex(16)
+        (directory / "http-token").touch(mode=0o600)
+        (directory / "http-token").write_text(self._http_token)
         self.enter_context(start_process(
             [options.binary, "coordinator", "--state", directory / "state", "--listen",
-             COORDINATOR[1]], directory / "coordinator.log"))
+             COORDINATOR[1], "--http", HTTP_ADDRESS, "--http-token-file", directory / "http-token"],
+            directory / "coordinator.log"))
         self.callback(self._stop_hosts)
 
     def _stop_hosts(self) -> None:
@@ -120,6 +125,13 @@ class Job(contextlib.ExitStack):
     def _query_coordinator(self, *arguments: object) -> dict[str, Any]:
         return dict(json.loads(
             try_command(self._options.binary, *arguments, *COORDINATOR, "--json") or "{}"))
+
+    def _save_details(self) -> None:
+        """Writes the job's events and its timeline of attempts beside the logs."""
+        request = urllib.request.Request(f"http://{HTTP_ADDRESS}/api/jobs/{self._job_id}/details",
+                                         headers={"Authorization": f"Bearer {self._http_token}"})
+        with urllib.request.urlopen(request, timeout=30) as reply:
+            (self._directory / "details.json").write_bytes(reply.read())
 
     def _add_host(self) -> Host:
         command = [self._options.binary, "worker", *COORDINATOR, "--memory", "16MiB"]
@@ -234,6 +246,7 @@ class Job(contextlib.ExitStack):
                 self._has_ended.set()
         for replacement in replacements:
             replacement.result()
+        self._save_details()
         if status.get("state") != "succeeded":
             raise RuntimeError(f"status={self._query_coordinator('status', self._job_id)}")
         request_count = count_store_requests() - start_request_count
@@ -269,7 +282,7 @@ def main() -> None:
     add("--seed", default="0", help="of the lifetimes")
     add("--timeout", type=int, default=600, metavar="SECONDS", help="of each job")
     add("--directory", type=Path, default=Path("/dev/shm"), help="holds the store and scratch")
-    add("--logs", type=Path, metavar="DIRECTORY", help="receives the logs of each job")
+    add("--logs", type=Path, metavar="DIRECTORY", help="receives each job's logs and timeline")
     options = parser.parse_args()
     enter_router_namespace()
     cases = {name: CASES[name] for name in options.case or CASES}
