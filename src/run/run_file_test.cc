@@ -331,7 +331,9 @@ TEST(KeyIndexWriterTest, OnlySmallRunWithShortKeysGetsHalfTheStride) {
     message.set_record_size(100);
     message.set_key(key);
     const sort::RecordFormat format = sort::RecordFormat::parse(message).value();
-    return run::KeyIndexWriter(format, record_count, /*seed=*/0, buffer).get_shape().ordinals.stride;
+    return run::KeyIndexWriter(format, record_count, /*seed=*/0, buffer)
+        .get_shape()
+        .ordinals.stride;
   };
   EXPECT_EQ(get_stride("0:10", 40'000), 16U);
   EXPECT_EQ(get_stride("0:28", 40'000), 32U);

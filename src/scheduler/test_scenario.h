@@ -54,10 +54,11 @@ class Scenario {
 
   explicit Scenario(size_t worker_count, uint32_t runs_per_worker = 2,
                     uint32_t ranges_per_worker = 1000, size_t workers_per_host = SIZE_MAX,
-                    proto::Phase phase = proto::REDUCE)
+                    proto::Phase phase = proto::REDUCE, const std::string& run_storage_url = "")
       : workers(worker_count),
         runs_per_worker_(runs_per_worker),
-        job_(create_job(worker_count * runs_per_worker, worker_count * ranges_per_worker)),
+        job_(create_job(worker_count * runs_per_worker, worker_count * ranges_per_worker,
+                        run_storage_url)),
         scheduler_({.epoch_id = "epoch"}, create_state(phase), kStartUnixMs) {
     for (size_t index = 0; index < worker_count; ++index) {
       proto::Hello& hello = workers[index].hello;
@@ -179,13 +180,15 @@ class Scenario {
     return run;
   }
 
-  static proto::JobRecord create_job(uint32_t run_count, uint32_t range_count) {
+  static proto::JobRecord create_job(uint32_t run_count, uint32_t range_count,
+                                     const std::string& run_storage_url) {
     proto::JobRecord job;
     job.set_job_id("job");
     job.set_request_tag(1);
     job.set_state(proto::RUNNING);
     job.mutable_request()->set_key("0:10");
     job.mutable_request()->set_record_size(kRecordSize);
+    job.mutable_request()->set_run_storage_url(run_storage_url);
     job.set_phase(proto::REDUCE);
     job.set_run_set_id(kRunSetId);
     proto::InputFile file;

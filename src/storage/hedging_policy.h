@@ -14,7 +14,8 @@ class HedgingPolicy {
  public:
   using Duration = std::chrono::steady_clock::duration;
 
-  // Of one read, until it stalls. If 1% of requests are late, two would still leave one read in 10,000 late.
+  // Of one read, until it stalls. If 1% of requests are late, two would still leave one read in
+  // 10,000 late.
   static constexpr size_t kMaxRequestCount = 3;
 
   // Returns twice the 90th percentile of the recent latencies, so a store that is slow for all

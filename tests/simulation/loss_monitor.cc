@@ -8,6 +8,9 @@ namespace {
 // The documented timeouts. They are not taken from the scheduler, so that a change there is
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
+// It applies to a silence once a job with run storage has lost kChurnLossCount workers.
+constexpr int64_t kChurnLossTimeoutMs = 1150;
+constexpr size_t kChurnLossCount = 4;
 constexpr int64_t kIsolationTimeoutMs = 5000;
 constexpr double kSlowFactor = 5;
 // The documented 5 s, less a heartbeat interval and a sample interval.
@@ -102,6 +105,7 @@ void LossMonitor::handle_task_received(Node node, const proto::Attempt& attempt)
 }
 
 void LossMonitor::handle_worker_lost(Node node) {
+  ++worker_loss_count_;
   world_.waste.handle_session_end(node);
   record_attempt_losses(node);
   record_run_losses(node);
@@ -303,9 +307,12 @@ void LossMonitor::update_absence(Node node) {
     if (epoch == 0 || coordinator->get_process()->is_paused) continue;
     const int64_t absence_ms =
         coordinator->get_silence_ms(node).value_or(coordinator->get_epoch_age_ms());
-    if (absence_ms + kSampleIntervalMs < kWorkLossTimeoutMs) continue;
+    const bool has_churn = has_run_storage_ && worker_loss_count_ >= kChurnLossCount;
+    if (absence_ms + kSampleIntervalMs < (has_churn ? kChurnLossTimeoutMs : kWorkLossTimeoutMs))
+      continue;
     worker.absent_epochs.insert(epoch);
     if (previous_epochs.contains(epoch)) continue;
+    ++worker_loss_count_;
     world_.waste.handle_session_end(node);  // Results that are still in transit are lost alike.
     record_attempt_losses(node);
     record_run_losses(node);

@@ -22,6 +22,9 @@ class LossMonitor {
  public:
   explicit LossMonitor(World& world);
 
+  // Call if the jobs have run storage.
+  void record_run_storage() { has_run_storage_ = true; }
+
   // What coordinators do.
   void handle_assignment(Node node, const proto::Attempt& attempt, bool is_session_open);
   // Call before a repeated attempt is counted.
@@ -97,6 +100,8 @@ class LossMonitor {
   void record_run_losses(Node node, std::optional<uint64_t> only_run_set_id = std::nullopt);
 
   World& world_;
+  bool has_run_storage_ = false;
+  size_t worker_loss_count_ = 0;
   std::set<std::string> drained_incarnations_;
   int64_t large_worker_absence_ms_ = 0;  // When last no large worker was usable.
   std::set<std::string> job_ids_without_large_worker_;

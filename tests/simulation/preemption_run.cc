@@ -108,6 +108,7 @@ void run_with_preemptions(World& world) {
   EventLoop& loop = world.loop;
   const bool has_other_faults = loop.draw_percent(50);
   world.has_only_preemptions = !has_other_faults;
+  world.losses.record_run_storage();
   if (loop.draw_percent(40)) {
     const uint64_t input_bytes = world.input.get_record_count() * kRecordSize;
     const uint64_t scratch_bytes =

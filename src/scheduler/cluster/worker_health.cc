@@ -8,9 +8,19 @@ Duration WorkerHealth::get_silence(WorkerIndex index) const {
   return context_.get_now() - records_[index].last_message_time;
 }
 
+bool WorkerHealth::is_silence_a_loss() const {
+  const Instant now = context_.get_now();
+  return now - loss_expectation_time_ <= kPolicy.max_tick_gap &&
+         now - last_return_time_ > kPolicy.gap_lifetime && !is_lateness_widespread_;
+}
+
 Duration WorkerHealth::get_suspicion_timeout() const {
   if (is_lateness_widespread_) return kPolicy.max_suspicion_timeout;
-  return std::clamp(longest_gap_ * kPolicy.suspicion_gap_factor, kPolicy.min_suspicion_timeout,
+  // No healthy worker seems silent for longer, even after a pause of the coordinator.
+  const Duration min_timeout = is_silence_a_loss()
+                                   ? kPolicy.heartbeat_interval + kPolicy.max_tick_gap
+                                   : kPolicy.min_suspicion_timeout;
+  return std::clamp(longest_gap_ * kPolicy.suspicion_gap_factor, min_timeout,
                     kPolicy.max_suspicion_timeout);
 }
 
@@ -59,6 +69,7 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
   }
   if (message.has_heartbeat()) serving_.add_heartbeat(worker.index, message.heartbeat());
   if (record.silence_start_time) {
+    last_return_time_ = now;
     if (now - record.responsive_since >= kPolicy.recovery_period) record.silence_start_time.reset();
     record.clear_risk();
     return update_state(worker.index);
@@ -101,8 +112,10 @@ void WorkerHealth::update_silence() {
   is_lateness_widespread_ = is_majority(late_count, available_count);
   silence_timer_.set_widespread(is_majority(silent_count, available_count));
   const Duration suspicion_timeout = get_suspicion_timeout();
-  const Duration loss_timeout =
-      kPolicy.work_loss_timeout * suspicion_timeout.count() / kPolicy.min_suspicion_timeout.count();
+  const Duration loss_timeout = is_silence_a_loss()
+                                    ? suspicion_timeout
+                                    : kPolicy.work_loss_timeout * suspicion_timeout.count() /
+                                          kPolicy.min_suspicion_timeout.count();
   for (Record& record : records_) {
     if (record.health.state == HealthState::kDisconnected) continue;
     const Duration silence = now - record.last_message_time;

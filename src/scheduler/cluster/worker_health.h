@@ -87,6 +87,10 @@ class WorkerHealth {
   void restart_timeouts();
   std::vector<Change> update_states(const std::function<bool(WorkerIndex)>& holds_runs);
 
+  // Call at each tick while workers keep being lost. A short silence then counts as a loss, unless
+  // a suspect worker has returned within gap_lifetime.
+  void expect_losses() { loss_expectation_time_ = context_.get_now(); }
+
   // The worker has delayed a task, and would delay its next one too.
   void mark_slow(WorkerIndex index, Duration duration);
   const TaskHistory& get_history(WorkerIndex index, proto::TaskKind kind) const {
@@ -116,6 +120,7 @@ class WorkerHealth {
     std::array<TaskHistory, proto::TaskKind_ARRAYSIZE> histories;
   };
 
+  bool is_silence_a_loss() const;
   Duration get_suspicion_timeout() const;
   bool is_late(Duration gap) const;
   void update_silence();
@@ -132,6 +137,8 @@ class WorkerHealth {
   std::set<uint32_t> degraded_host_indexes_;
   Duration longest_gap_{};  // Between two messages of one worker.
   Instant longest_gap_time_;
+  Instant loss_expectation_time_;
+  Instant last_return_time_;  // Of a suspect worker.
   bool is_lateness_widespread_ = false;
 };
 

@@ -48,6 +48,28 @@ TEST(SilenceTest, SuspectWorkerGetsRerunsWithinBudgetAndThenLosesItsWork) {
   EXPECT_EQ(scenario.count_map_reruns(), 10);
 }
 
+TEST(SilenceTest, ShortSilenceIsALossUnderChurnUntilASuspectWorkerReturns) {
+  Scenario scenario(20, 20, 1000, SIZE_MAX, proto::REDUCE, /*run_storage_url=*/"/runs");
+  for (size_t index = 10; index < 20; ++index) {
+    scenario.kill_worker(index);
+    scenario.run_for(500ms);
+  }
+  scenario.run_for(1min);
+  ASSERT_EQ(scenario.count_events("runs_uploaded"), 1);
+  const auto count_reruns_of_pause = [&](size_t index) {
+    const uint64_t previous_count = scenario.count_map_reruns();
+    scenario.workers[index].is_silent = true;
+    scenario.run_for(1400ms);
+    scenario.workers[index].is_silent = false;
+    scenario.run_for(10s);
+    return scenario.count_map_reruns() - previous_count;
+  };
+  EXPECT_GT(count_reruns_of_pause(0), 0);
+  EXPECT_EQ(count_reruns_of_pause(1), 0);
+  scenario.run_for(kPolicy.gap_lifetime);
+  EXPECT_GT(count_reruns_of_pause(2), 0);
+}
+
 TEST(SilenceTest, OneMessageEveryFewSecondsDoesNotEndASilence) {
   Scenario scenario(4, 10);
   scenario.workers[0].heartbeat_interval = 5s;

@@ -14,6 +14,7 @@ constexpr double kMinProgress = 0.1;
 // Uploads send every run once, and a loss reads its share of the input again while all reducers
 // wait. See journal/run-storage.md.
 constexpr double kHeavyLossFraction = 0.5;
+constexpr ptrdiff_t kMinConfirmedLossCount = 4;
 
 }  // namespace
 
@@ -36,6 +37,12 @@ bool LossForecast::expects_heavy_loss(const proto::JobRecord& job, const Cluster
         return worker.is_connected() && !loss_times_.contains(worker.index);
       });
   return loss_times_.size() * (1 - progress) / progress >= kHeavyLossFraction * present_count;
+}
+
+bool LossForecast::has_confirmed_losses(const Cluster& cluster) const {
+  return std::ranges::count_if(loss_times_, [&](const auto& entry) {
+           return cluster.health.get_health(entry.first).attempts == Availability::kLost;
+         }) >= kMinConfirmedLossCount;
 }
 
 }  // namespace rangesort::scheduler

@@ -15,6 +15,9 @@ class LossForecast {
   // Whether the job is expected to lose so many runs that it costs less to upload all.
   bool expects_heavy_loss(const proto::JobRecord& job, const Cluster& cluster) const;
 
+  // Whether several workers are lost, and not just suspect or draining.
+  bool has_confirmed_losses(const Cluster& cluster) const;
+
  private:
   std::map<WorkerIndex, Instant> loss_times_;
 };

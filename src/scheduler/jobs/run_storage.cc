@@ -239,6 +239,9 @@ void RunStorage::handle_tick() {
                               "workers keep being lost, so all runs are copied to run_storage=" +
                                   job.request().run_storage_url());
   }
+  if (uploads_all_runs_ && losses_.has_confirmed_losses(job_.cluster)) {
+    job_.cluster.health.expect_losses();
+  }
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (!worker.is_connected()) continue;
     // An attachment costs one request, so it does not wait until a silent holder is suspect.
