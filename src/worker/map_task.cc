@@ -32,7 +32,7 @@ Status pin_current_versions(storage::ExtentList& extents) {
     proto::InputFile& file = *extent.mutable_file();
     // After the loss of a MinIO server, a HEAD waits for up to 60 s, and a GET for about 10 s.
     if (is_s3_url(file.url()) && proto::get_stored_bytes(file) > 0) {
-      const Status status = storage::check_readable(file);
+      Status status = storage::check_readable(file);
       if (status.ok() || absl::IsUnavailable(status)) return status;
     }
     RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file.url()));
