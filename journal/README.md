@@ -95,6 +95,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [s3-client](s3-client.md): the HTTP client and its CPU cost.
 - [s3-request-size](s3-request-size.md): request sizes on distributed MinIO.
 - [hedged-reads](hedged-reads.md): one rule for a store's latency tail.
+- [lost-store-server](lost-store-server.md): why reruns waited a minute after a silent loss.
 - [storage-errors](storage-errors.md): which errors to wait for.
 - [root-markers](root-markers.md): root markers.
 - [store-trust](store-trust.md): conditional writes without quorum, and other unreliable replies.

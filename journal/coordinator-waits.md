@@ -50,6 +50,10 @@ with its job, nor if a reduce was running at the commit's check.
 | Upload the block checksums during the read-back: about 0.4 s | It needs another kind of operation, which a stale leader could apply to a finished output. |
 | Answer the client before the cleanup | `cleaned_up` is in the command's result, and a cluster may be deleted at once. |
 
+A later trace of 2,000 ranges on 16 local MinIO servers had 1.5 s from the last read-back to the logged success: 0.76 s
+for the output's one listing, 0.37 s for the metadata files, 0.17 s for the manifest's seven requests, and 0.2 s for the
+permit and two log records. Only the manifest's first requests could overlap the metadata, for about 0.1 s. That was not built.
+
 ## What failed
 
 - Listing the prefix `.` of a staging directory: MinIO refuses it. That failure showed that a client then polled

@@ -105,15 +105,47 @@ With g++, 3,400 unused seeds from 81000001 had no wrong output and three failure
 scratch and run storage are both full (81000167), and it then halves its maps (81000489, 81000542). All three now pass. The planned 20,000
 seeds were not run, for lack of processor time.
 
+## Silent losses and exact counts
+
+The timeline of a job with silent losses at T/4 had 27 s of maps, 48 s of rebalancing and 100 s of reduces. A third of all
+tasks were started on a worker that then vanished, and stayed there for 6 s. Ranges that start again so late probably also
+read their runs out of order.
+
+| Change | Gain |
+|---|---|
+| A small run with short keys gets half the stride in its key index: 0.6% of the run instead of 0.3%. Ranges of 4,900 records are then rebalanced from the indexes. | Rebalancing with drains: 9.0 to between 1.6 and 3.8 s. With silent losses and both changes, 34 and 48 to between 1 and 8 s. |
+| While a job uploads all runs and has lost four workers, a silence above the suspicion timeout is a loss, and that timeout may fall to 1.15 s | Maps: 27 to between 10 and 15 s. Reduces: 100 and 108 to between 50 and 54 s. |
+
+| Time / T | Before, on that day | After, three runs |
+|---|---|---|
+| T/4 | | 1.80, 1.77, 1.80 |
+| T/4, silent | 5.58, 5.76 | 2.28, 2.31, 2.73 |
+| T/8, silent | | 4.86, 6.74, 5.33 |
+| Drains | 1.50 | 1.32, 1.38, 1.32 |
+| Drains, silent | | 1.32, 1.39, 1.36 |
+| A quarter lost at 90% | 1.17 | 1.17, 1.20, 1.18, **missed** |
+
+Only the rows with silent losses and no drain are of the final rule; the others precede its condition of four losses.
+
+- **False verdicts.** The first version needed only the uploads, which mere suspects can start. In simulator seed 229 with
+  `--preemptions`, paused workers then lost their work. Hence the four losses. The timeout still follows twice the
+  longest recent gap, a general overload disables the rule, and so does the return of a suspect worker, for 30 s.
+  The simulator's loss monitor has the shorter timeout after four losses, but not these exceptions. 2,000 unused seeds
+  from 91000001 pass.
+- Backups within the budget could not do this: 5% is less than the work of two lost workers.
+- The denser index helps this benchmark because its keys have 10 bytes. With long keys or smaller ranges, counts are
+  still exact.
+- The lost quarter is at its floor. Twelve links of 3 MB/s need 2.4 s for the lost input, 2.2 s more for the read-back and
+  0.5 s more for the last reduces, which is 1.17 T. Only a read-back beside the reduces would be faster, and it would
+  miss later damage.
+
 ## What stands in the way
 
-- **Exact counts.** These ranges have under 10,000 records, so rebalancing reads every attached run whole: 5 to 14 s,
-  against 0.1 s from scratch. Without that, drains would take about 1.3 T. A worker of 16 MiB cannot upload larger
-  ranges, so this was not measured. A loss also restarts a holder's whole query.
+- **Exact counts.** If ranges are too small for the key index, rebalancing reads every attached run whole: 5 to 14 s,
+  against 0.1 s from scratch. A loss also restarts a holder's whole query.
 - **A lost rack** costs the rerun of its input on the other 12 links, 2.2 s, and those take 2.8 s longer for the last
   reduces and the read-back: 1.16 T. Only uploads before the first loss would avoid the rerun.
-- **Silent losses** leave a task on a dead worker for 6 s, which is most of a lifetime here. The last maps and reduces
-  repeat that several times. A job that uploads its runs could give such tasks up after 2 s.
+- **Silent losses** of a holder stop all reducers until its heartbeat is late, 0.6 s, which is a loss's interval here.
 - A stream is one map, and must fit in a worker's lifetime. Chunks of a third pass still need scratch.
 - A read that misses the cache can block a serving thread for the 30 s of the storage's retries.
 - A holder of many runs has small reads, since they share its read cache. Nothing was measured on separate machines.
