@@ -23,7 +23,6 @@ const char* get_event_type(HealthState state) {
     case HealthState::kStalled:
       return "holder_degraded";
     case HealthState::kSlow:
-    case HealthState::kUnstable:
       return "worker_avoided";
     default:
       return "worker_recovered";

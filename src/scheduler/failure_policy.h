@@ -57,9 +57,6 @@ struct FailurePolicy {
   Duration session_timeout = Seconds(20);
   // A suspect worker recovers once it has sent messages for this long: two heartbeat intervals.
   Duration recovery_period{800};
-  // A worker that has restarted this often, each time within `restart_window`, is avoided.
-  uint32_t unstable_restart_count = 3;
-  Duration restart_window = Seconds(10);
 
   // Failed connections between workers.
 
@@ -92,10 +89,9 @@ struct FailurePolicy {
   // one.
   Duration max_holder_delay = Seconds(4);
   // A holder or an attempt without any progress for this long has lost its work. It exceeds the 15
-  // s after which a storage request is repeated. For an attempt it is at least
-  // `stall_duration_factor` median durations, and doubles with each stall of its task.
+  // s after which a storage request is repeated. For an attempt it doubles with each stall of its
+  // task.
   Duration progress_timeout = Seconds(30);
-  int stall_duration_factor = 4;
   // While most workers are stalled or unreachable alike, moving work would only add load, so
   // timeouts do not run. After this long they do, because a healthy minority may exist.
   Duration widespread_fault_timeout = Minutes(5);

@@ -39,8 +39,6 @@ void WorkerHealth::handle_connected(const Worker& worker) {
   records_.resize(workers_.get_workers().size());
   Record& record = records_[worker.index];
   if (std::exchange(record.incarnation, worker.hello.incarnation()) != worker.hello.incarnation()) {
-    const Duration uptime = now - std::exchange(record.incarnation_start_time, now);
-    record.restart_count = uptime < kPolicy.restart_window ? record.restart_count + 1 : 0;
     record.silence_start_time.reset();
   }
   // A worker that runs only briefly also reconnects each time, so a suspect one stays so.
@@ -161,9 +159,6 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
     health.runs = std::max(health.runs, runs);
   };
   using enum Availability;
-  apply_state(record.restart_count >= kPolicy.unstable_restart_count &&
-                  now - record.incarnation_start_time < kPolicy.restart_window,
-              HealthState::kUnstable, kAvailable);
   apply_state(now < record.slow_until, HealthState::kSlow, kAvailable);
   apply_state(serving_.is_late(index) || workers_.has_slow_verdict(workers_.get_worker(index)),
               HealthState::kSlow, kAtRisk);
@@ -252,8 +247,6 @@ std::string WorkerHealth::describe_problem(WorkerIndex index) const {
     case HealthState::kHealthy:
     case HealthState::kDisconnected:
       return {};
-    case HealthState::kUnstable:
-      return fmt::format("it has restarted {} times in a row", records_[index].restart_count);
     case HealthState::kSlow:
       return "it is far slower than the other workers";
     case HealthState::kIsolated:

@@ -16,7 +16,6 @@ namespace rangesort::scheduler {
 // In order of severity. A worker has the most severe state that applies.
 enum class HealthState {
   kHealthy,
-  kUnstable,      // It keeps restarting.
   kSlow,          // It serves or computes far slower than the others do now.
   kIsolated,      // It cannot reach holders that others reach.
   kUnreachable,   // It sends heartbeats, but reducers cannot reach it.
@@ -115,8 +114,6 @@ class WorkerHealth {
     Availability availability_by_silence = Availability::kAvailable;
     Instant slow_until;
     std::string incarnation;
-    Instant incarnation_start_time;
-    uint32_t restart_count = 0;  // In a row, each within restart_window.
     std::array<TaskHistory, proto::TaskKind_ARRAYSIZE> histories;
   };
 

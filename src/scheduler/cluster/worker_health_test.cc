@@ -150,16 +150,6 @@ TEST(SilenceTest, PauseOfCoordinatorDoesNotLoseASuspectWorkersRuns) {
   EXPECT_EQ(scenario.count_map_reruns(), 2);
 }
 
-TEST(SilenceTest, WorkerThatKeepsRestartingIsAvoidedUntilItStaysUp) {
-  Scenario scenario(20);
-  for (int count = 0; count < 3; ++count) scenario.connect_worker(0);
-  scenario.run_for(5s);
-  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("restarted 3 times"));
-  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 0);
-  scenario.run_for(6s);
-  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 2);
-}
-
 TEST(SilenceTest, WorkerThatKeepsRestartingCostsOnlyItsRuns) {
   Scenario scenario(20);
   for (int count = 0; count < 10; ++count) {

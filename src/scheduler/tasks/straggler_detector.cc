@@ -72,9 +72,7 @@ Attempt* StragglerDetector::find_needless_trial(const AttemptTable::Group& attem
 bool StragglerDetector::has_stalled(const Attempt& attempt) const {
   const auto stalls = stall_counts_.find(attempt.identity.index());
   const auto timeout =
-      std::clamp(median_duration_.value_or(Duration()) * kPolicy.stall_duration_factor,
-                 kPolicy.progress_timeout, kPolicy.widespread_fault_timeout) *
-      std::exp2(stalls == stall_counts_.end() ? 0 : stalls->second);
+      kPolicy.progress_timeout * std::exp2(stalls == stall_counts_.end() ? 0 : stalls->second);
   return stall_timer_.get_elapsed_time(std::max(attempt.progress.time, clock_start_time_)) >
          timeout;
 }

@@ -359,7 +359,6 @@ void TaskSet::handle_tick() {
   const StragglerDetector::Stragglers stragglers = stragglers_.inspect_attempts(attempts_);
   for (Attempt* attempt : stragglers.stalled) {
     attempt->is_stalled = true;
-    cluster_.health.mark_slow(attempt->worker_index, kPolicy.exclusion_duration);
     update_queues(attempt->identity.index());
   }
   if (stragglers.needless_trial != nullptr) {
