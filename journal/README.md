@@ -82,6 +82,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [coordinator-memory](coordinator-memory.md): memory with many files and ranges.
 - [failure-policy](failure-policy.md): relative health, lost work and one budget.
 - [priorities](priorities.md): an outranked job finishes its running tasks.
+- [health-rules](health-rules.md): what each health rule saves in the simulator, and three that were deleted.
 - [holder-liveness](holder-liveness.md): telling a busy holder from an unreachable one.
 - [fault-costs](fault-costs.md): what a lost worker or store host costs, and why.
 - [host-faults](host-faults.md): a slow disk and a partition on hosts with several workers.
@@ -223,7 +224,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [69](bug-069-state-readable-by-others.md) | Every local user can read sort keys in the state log | fixed |
 | [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | fixed |
 | [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | fixed |
-| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | partly fixed |
+| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | fixed |
 | [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | fixed |
 | [74](bug-074-forked-python-child-hangs.md) | A forked Python child never exits | fixed |
 | [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | fixed |

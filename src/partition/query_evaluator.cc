@@ -35,6 +35,12 @@ QueryEvaluator::QueryEvaluator(const proto::Query& query, uint32_t key_size,
   }
 }
 
+uint64_t QueryEvaluator::count_samples() const {
+  uint64_t sample_count = 0;
+  for (const std::vector<sort::Cut>& samples : samples_) sample_count += samples.size();
+  return sample_count;
+}
+
 Status QueryEvaluator::add_run(QueriedRun& run) {
   run::OrdinalSequence ordinals = run.get_indexed_ordinals();
   if (query_->record_stride() == 0) {

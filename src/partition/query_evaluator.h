@@ -41,6 +41,7 @@ class QueryEvaluator {
   static Result<QueryEvaluator> create(const proto::Query& query, uint32_t key_size);
 
   const std::vector<sort::Cut>& get_cuts() const { return cuts_; }
+  uint64_t count_samples() const;
   Status add_run(QueriedRun& run);
   void write_answer(proto::TaskResult& result);
 

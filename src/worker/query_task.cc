@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/fault_injection.h"
+#include "partition/cut_memory.h"
 #include "partition/query_evaluator.h"
 #include "run/run_reader.h"
 
@@ -98,16 +99,38 @@ class DecodedRun final : public partition::QueriedRun {
   const std::span<std::byte> workspace_;
 };
 
+// Cuts and samples are on the heap. Above kMaxUncountedCutBytes they replace free pages of a small
+// arena, since the allowance above its worker's --memory has no room for them. Returns null if they
+// need none, or none are free: a query must not wait for maps.
+Result<TaskArena::Lease> reserve_cut_memory(const partition::QueryEvaluator& evaluator,
+                                            uint32_t key_size, TaskArena& arena) {
+  constexpr uint64_t kMaxSmallArenaBytes = 128 * kMiB;
+  constexpr uint64_t kReservedBytes = 14 * kMiB;
+  if (arena.get_size() > kMaxSmallArenaBytes ||
+      partition::get_cut_memory_bytes(evaluator.get_cuts().size() + evaluator.count_samples(),
+                                      key_size) <= partition::kMaxUncountedCutBytes) {
+    return TaskArena::Lease();
+  }
+  RS_ASSIGN_OR_RETURN(TaskArena::Lease lease, arena.try_acquire_memory(kReservedBytes));
+  if (lease != nullptr) discard_pages(lease->get_span());
+  return lease;
+}
+
 }  // namespace
 
 Status execute_query_task(const proto::Query& query, const ActiveJob& job, RunStore& runs,
-                          TaskContext& context, proto::TaskResult& result) {
+                          TaskArena& arena, TaskContext& context, proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("query.start"));
   const uint32_t key_size = job.format.get_key_size();
+  TaskArena::Lease reservation;
   RS_ASSIGN_OR_RETURN(auto evaluator, partition::QueryEvaluator::create(query, key_size));
   std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
   context.set_activity(Activity::kScratchRead);
   for (const uint32_t run_id : query.run_ids()) {
+    if (reservation == nullptr) {
+      RS_ASSIGN_OR_RETURN(reservation,
+                          reserve_cut_memory(evaluator, job.format.get_max_cut_key_size(), arena));
+    }
     std::shared_ptr<const run::RunReader> reader;
     const Status status = [&]() -> Status {
       const auto has_queried_keys = [&](const run::KeyIndexReader& index) {

@@ -8,6 +8,6 @@
 namespace rangesort::worker {
 
 Status execute_query_task(const proto::Query& query, const ActiveJob& job, RunStore& runs,
-                          TaskContext& context, proto::TaskResult& result);
+                          TaskArena& arena, TaskContext& context, proto::TaskResult& result);
 
 }  // namespace rangesort::worker

@@ -99,7 +99,7 @@ class RowPipeline {
       for (uint32_t run_id = 0; run_id < options_.run_count; ++run_id) query.add_run_ids(run_id);
       TaskContext context({});
       proto::TaskResult answer;
-      RS_RETURN_IF_ERROR(execute_query_task(query, *job_, runs_, context, answer));
+      RS_RETURN_IF_ERROR(execute_query_task(query, *job_, runs_, *arena_, context, answer));
       RS_CHECK(rebalancer.add_answer(answer));
       while (!rebalancer.try_finish_round()) {
       }

@@ -84,6 +84,7 @@ class RunStore final : public fetch::RunSource {
   std::vector<uint64_t> get_run_set_ids() const;
 
   run::ReadCache& get_read_cache() { return read_cache_; }
+  const run::RunIndexCache& get_index_cache() const { return index_cache_; }
 
   // Visits the complete runs of a set in scratch, and deletes its other files. A later process
   // counts the retention of the set from this call.

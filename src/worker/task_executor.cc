@@ -108,7 +108,8 @@ Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& resul
     return execute_search_task(task.query(), resources_.arena, context, result);
   }
   if (task.has_query()) {
-    return execute_query_task(task.query(), job, resources_.runs, context, result);
+    return execute_query_task(task.query(), job, resources_.runs, resources_.arena, context,
+                              result);
   }
   // Reducers on all hosts wait for this host's serving threads, so those get the CPU first. On
   // Linux, nice(2) applies to the calling thread.

@@ -46,7 +46,7 @@ constexpr uint32_t kMaxLateInventoryAttemptCount = 300;
 constexpr std::chrono::milliseconds kClusterQueryInterval(200);
 constexpr char kReasonNoLeader[] = "no_leader";
 // Holds the key indexes of about 400 MB of the smallest runs. Below 80 MiB of --memory, part of it
-// is in the allowance above that.
+// is taken from the read cache.
 constexpr uint64_t kMinIndexCacheBytes = 4 * kMiB;
 
 Status check_options(const WorkerOptions& options) {
@@ -181,8 +181,11 @@ Status WorkerService::create_components() {
     // Each load of an attached run has a buffer. The allowance above --memory covers four.
     const uint64_t buffer_bytes = (limits.get_sweep_thread_count(options_.thread_count) - 4) *
                                   (has_run_storage_ ? run::ReadCache::kMaxReadBytes : 0);
+    const uint64_t index_bytes = runs_->get_index_cache().get_used_bytes();
+    const uint64_t excess_index_bytes =
+        index_bytes - std::min(index_bytes, memory_layout_.index_cache_bytes);
     return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count(),
-                                       excess_cut_bytes_ + buffer_bytes);
+                                       excess_cut_bytes_ + excess_index_bytes + buffer_bytes);
   };
   const auto borrow_arena_bytes = [this] {
     return arena_->lend_idle_memory(run::ReadCache::kMaxBorrowedBytes, kMinIdleDuration,

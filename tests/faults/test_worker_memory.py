@@ -85,11 +85,16 @@ def test_memory_limit_holds_with_many_long_paths(cluster, storage):
 
 
 @pytest.mark.large
-def test_memory_limit_holds_with_many_ranges_and_uncached_runs(cluster):
+@pytest.mark.parametrize(("range_count", "is_presorted"), [(50_000, False), (100_000, True)])
+def test_memory_limit_holds_with_many_ranges_and_uncached_runs(cluster, range_count, is_presorted):
     gate = cluster.create_gate()
     workers = cluster.start(2, faults=gate.make_rule("reduce.start", 20))
-    job = create_job(cluster.storage, make_random_records(1_200_000, 256), "--ranges", 50_000,
-                     key="0:256")
+    records = make_random_records(1_200_000, 256)
+    if is_presorted:
+        records[:, 0] = ord("a")
+        records[:, 1:5] = np.arange(len(records), dtype=">u4").view(np.uint8).reshape(-1, 4)
+    job = create_job(cluster.storage, records, "--ranges", range_count, key="0:256",
+                     **({"file_count": 1} if is_presorted else {}))
     cluster.run_job(job.replace(options=(*job.options, "--prepare")))
     for path in (path for worker in workers for path in worker.list_run_files()):
         with open(path, "rb") as file:
