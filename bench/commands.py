@@ -9,7 +9,6 @@ pyarrow, such as build-tools/arrow/bin/python.
 Example: bench/commands.py --checkout old=../old --checkout new=. --directory /mnt/bench
 """
 
-import argparse
 import itertools
 import json
 import os
@@ -21,6 +20,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from command_line import add_round_options, create_parser
 from figures import Figures, load_results, print_table, save_result
 from machine import Command, divide_file, has_datasets, list_files, prepare_cache, run_command
 
@@ -98,15 +98,13 @@ def measure_commands(checkout: Path, directory: Path, summary: Any) -> Figures:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     add = parser.add_argument
     add("--checkout", type=lambda text: text.split("=", 1), action="append", required=True,
         metavar="NAME=DIRECTORY", help="repeat to alternate; the last generates the input")
     add("--directory", type=Path, required=True, help="needs 50 GB of free space")
     add("--case", choices=CASES, action="append")
-    add("--rounds", type=int, default=3)
-    add("--results", type=Path, metavar="FILE", help="accumulates the runs of several calls")
+    add_round_options(parser)
     options = parser.parse_args()
     checkouts = {name: Path(path).resolve() for name, path in options.checkout}
     summaries = {case: generate_input([*checkouts.values()][-1] / "build/rangesort",

@@ -12,13 +12,12 @@ import shutil
 import statistics
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-from machine import get_child_cpu_seconds, limit_cores, measure_disk_usage, prepare_cache
+from command_line import DEFAULT_BINARY, REPOSITORY
+from machine import limit_cores, measure_disk_usage, prepare_cache, time_commands
 
-REPOSITORY = Path(__file__).resolve().parents[1]
-BINARY = os.environ.setdefault("RANGESORT_BINARY", str(REPOSITORY / "build/rangesort"))
+BINARY = os.environ.setdefault("RANGESORT_BINARY", str(DEFAULT_BINARY))
 KEYS = {"scan-events": "parcel_id=0:20,scan_time=20:8:int-be", "uniform": "0:10"}
 COMPRESSIONS = ("none", "zstd")
 RECORD_SIZE = 100
@@ -30,10 +29,8 @@ READ_WITH_PYTHON = (f"import sys; sys.path.insert(0, '{REPOSITORY / 'python'}');
 
 def time_command(*command: object) -> tuple[float, float]:
     """Returns wall and CPU seconds."""
-    start_seconds, start_cpu_seconds = time.monotonic(), get_child_cpu_seconds()
-    subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL,
-                   stderr=subprocess.DEVNULL)
-    return time.monotonic() - start_seconds, get_child_cpu_seconds() - start_cpu_seconds
+    figures = time_commands(command, stdout=subprocess.DEVNULL)
+    return figures["wall_seconds"], figures["cpu_seconds"]
 
 
 def create_outputs(directory: Path, size: str) -> None:

@@ -6,7 +6,6 @@ Requires root and cgroup v1. The input is in /dev/shm, so every read of the disk
 Example: bench/containers.py build/rangesort --case small-workers --case hard-disks
 """
 
-import argparse
 import contextlib
 import dataclasses
 import json
@@ -17,6 +16,7 @@ import time
 from pathlib import Path
 
 from cluster.worker_cgroups import find_disk
+from command_line import create_parser
 from machine import create_cgroup, run_command, start_process
 from workloads import GB, MIB
 
@@ -95,8 +95,7 @@ def measure_job(binary: Path, case: Case, input_directory: Path) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     parser.add_argument("binaries", type=Path, nargs="+")
     parser.add_argument("--case", choices=CASES, action="append", help="default: all")
     options = parser.parse_args()

@@ -17,8 +17,9 @@ import subprocess
 import time
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[1]
-BINARY = os.environ.get("RANGESORT_BINARY", str(REPOSITORY / "build/rangesort"))
+from command_line import DEFAULT_BINARY
+
+BINARY = os.environ.get("RANGESORT_BINARY", str(DEFAULT_BINARY))
 RECORD_SIZE = 100
 # An idle sync opens no file, so most are empty: millions of them then take no disk blocks.
 FILES_PER_RECORD = 100

@@ -24,6 +24,7 @@ from typing import Any
 from cluster.report import KIB
 from cluster.usage import call_periodically
 from cluster.worker_cgroups import WorkerCgroups
+from command_line import create_parser
 from machine import (get_peak_rss_bytes, limit_cores, list_files, prepare_cache, run_command,
                      start_process)
 from workloads import MIB
@@ -145,8 +146,7 @@ def measure_job(options: argparse.Namespace, cluster: HolderCluster) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("input", type=Path)
     parser.add_argument("--eviction", choices=("none", "all", "random", "cap"), default="cap",

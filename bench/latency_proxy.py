@@ -6,11 +6,25 @@ import contextlib
 import random
 import re
 import threading
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 MIN_LATENCY_SECONDS = 0.03
 MAX_LATENCY_SECONDS = 0.1
 READ_BYTES = 1 << 20
+
+
+@contextlib.contextmanager
+def serve_on_free_port(serve_connection: Callable[[asyncio.StreamReader, asyncio.StreamWriter],
+                                                  Awaitable[None]]) -> Iterator[int]:
+    """Yields the loopback port of a server that runs on another thread."""
+    loop = asyncio.new_event_loop()
+    server = loop.run_until_complete(
+        asyncio.start_server(serve_connection, "127.0.0.1", 0, backlog=1024))
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    try:
+        yield server.sockets[0].getsockname()[1]
+    finally:
+        loop.call_soon_threadsafe(server.close)
 
 
 class LatencyProxy:
@@ -26,17 +40,8 @@ class LatencyProxy:
         self.tail_counts: collections.Counter[str] = collections.Counter()  # By method.
         self._store_port = store_port
 
-    @contextlib.contextmanager
-    def serve_requests(self) -> Iterator[int]:
-        """Yields the proxy's port."""
-        loop = asyncio.new_event_loop()
-        server = loop.run_until_complete(
-            asyncio.start_server(self._serve_connection, "127.0.0.1", 0, backlog=1024))
-        threading.Thread(target=loop.run_forever, daemon=True).start()
-        try:
-            yield server.sockets[0].getsockname()[1]
-        finally:
-            loop.call_soon_threadsafe(server.close)
+    def serve_requests(self) -> contextlib.AbstractContextManager[int]:
+        return serve_on_free_port(self._serve_connection)
 
     def _draw_delay_seconds(self, method: str) -> float:
         self.request_count += 1

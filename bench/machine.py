@@ -180,11 +180,12 @@ def get_peak_rss_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
 
 
-def time_commands(*commands: Command, printed_figures: Sequence[str] = ()) -> dict[str, float]:
+def time_commands(*commands: Command, printed_figures: Sequence[str] = (),
+                  **options: Any) -> dict[str, float]:
     """`printed_figures` names the first numbers that the last command prints."""
     start_cpu_seconds, start_seconds = get_child_cpu_seconds(), time.monotonic()
     for command in commands:
-        output = run_command(command)
+        output = run_command(command, **options)
     return {"wall_seconds": time.monotonic() - start_seconds,
             "cpu_seconds": get_child_cpu_seconds() - start_cpu_seconds,
             **dict(zip(printed_figures, map(float, output.split())))}

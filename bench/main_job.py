@@ -28,6 +28,7 @@ from typing import Any
 
 from cluster.job import compute_phase_intervals
 from cluster.usage import call_periodically, read_cpu_counters, read_process_cpu_seconds
+from command_line import create_comparison_parser
 from figures import Figures, print_table
 from machine import divide_file, has_datasets, list_files, run_command, start_process
 from time_profile import Counters, Job, print_time_profile
@@ -40,11 +41,8 @@ PARTITION = "2027-01-01"
 
 
 def parse_arguments(description: str | None) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=description,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_comparison_parser(description)
     add = parser.add_argument
-    add("--build", type=lambda text: text.split("=", 1), action="append", required=True,
-        metavar="NAME=BINARY", help="repeat to alternate builds; the last generates the input")
     add("--directory", type=Path, required=True, help="holds the store and scratch")
     add("--case", choices=["gzip", "raw"], default="gzip",
         help="gzip input with zstd output, or raw input and output")
@@ -58,7 +56,6 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
         "builds that have it")
     add("--corrections", choices=["retract", "rebuild"], action="append",
         help="with --dataset: retract stores a source column; repeat to alternate")
-    add("--rounds", type=int, default=3)
     add("--profile", action="store_true", help="prints where the time of each job went")
     add("--json", type=Path, metavar="FILE", help="receives one line for each job")
     return parser.parse_args()

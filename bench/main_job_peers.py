@@ -13,7 +13,6 @@ Run it with the Python of --peer-prefix, which has NumPy. Needs `pigz` and `zstd
 Example: bench/main_job_peers.py --peer-prefix ~/peers --directory /dev/shm/peers
 """
 
-import argparse
 import dataclasses
 import functools
 import itertools
@@ -27,10 +26,10 @@ from pathlib import Path
 import numpy as np
 
 import peers
+from command_line import DEFAULT_BINARY, add_round_options, create_parser
 from dataset import Dataset, Run, generate_dataset, verify_output
 from figures import Figures, load_results, print_table, save_result
 from machine import list_files, run_command, time_commands
-from run import BUILD_DIRECTORY
 from workloads import GB, Workload, parse_size
 
 RECORD_SIZE = 100
@@ -90,15 +89,13 @@ def check_output(run: Run, prefix: Path, is_stable: bool) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     add = parser.add_argument
-    add("--binary", type=Path, default=BUILD_DIRECTORY / "rangesort")
+    add("--binary", type=Path, default=DEFAULT_BINARY)
     add("--peer-prefix", type=Path, required=True, help=f"has {', '.join(peers.PACKAGES)}")
     add("--directory", type=Path, required=True, help="needs four times SIZE; keeps the input")
     add("--size", type=parse_size, default=20 * GB)
-    add("--rounds", type=int, default=3)
-    add("--results", type=Path, metavar="FILE", help="accumulates the runs of several calls")
+    add_round_options(parser)
     options = parser.parse_args()
     prefix = options.peer_prefix.resolve()
     workload = Workload("depot-files", options.size, len(os.sched_getaffinity(0)),

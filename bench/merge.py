@@ -16,15 +16,15 @@ import json
 import os
 import shutil
 import subprocess
-import threading
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from cluster.usage import read_process_cpu_seconds
+from command_line import create_comparison_parser
 from figures import Figures, print_table
+from latency_proxy import serve_on_free_port
 from machine import get_peak_rss_bytes, run_command, start_process
 from main_job import find_free_address, start_store, try_command, wait_until
 from workloads import MIB, parse_size
@@ -35,11 +35,8 @@ MAX_BURST_SECONDS = 0.005
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_comparison_parser(__doc__)
     add = parser.add_argument
-    add("--build", type=lambda text: text.split("=", 1), action="append", required=True,
-        metavar="NAME=BINARY", help="repeat to alternate builds; the last sorts the outputs")
     add("--directory", type=Path, required=True, help="is created, and deleted at the end")
     add("--outputs", type=int, default=30)
     add("--size", type=parse_size, default="1800MB", help="of all records")
@@ -49,7 +46,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--memory", default="256MiB", help="of each worker")
     add("--link-rate", type=parse_size, metavar="BYTES_PER_SECOND")
     add("--job", choices=["sort", "merge"], action="append", help="default: both")
-    add("--rounds", type=int, default=3)
     return parser.parse_args()
 
 
@@ -62,16 +58,8 @@ class Link:
         self._bytes_per_second = bytes_per_second
         self._idle_times = [0.0, 0.0]
 
-    @contextlib.contextmanager
-    def serve_connections(self) -> Iterator[int]:
-        """Yields the proxy's port."""
-        loop = asyncio.new_event_loop()
-        server = loop.run_until_complete(asyncio.start_server(self._serve, "127.0.0.1", 0))
-        threading.Thread(target=loop.run_forever, daemon=True).start()
-        try:
-            yield server.sockets[0].getsockname()[1]
-        finally:
-            loop.call_soon_threadsafe(server.close)
+    def serve_connections(self) -> contextlib.AbstractContextManager[int]:
+        return serve_on_free_port(self._serve)
 
     async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         store_reader, store_writer = await asyncio.open_connection("127.0.0.1", self._target_port)

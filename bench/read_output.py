@@ -16,12 +16,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[1]
+from command_line import DEFAULT_BINARY, REPOSITORY
+
 sys.path.insert(0, str(REPOSITORY / "python"))
 
 import rangesort  # noqa: E402
 
-BINARY = os.environ.setdefault("RANGESORT_BINARY", str(REPOSITORY / "build/rangesort"))
+BINARY = os.environ.setdefault("RANGESORT_BINARY", str(DEFAULT_BINARY))
 KEY = "parcel_id=0:20,scan_time=20:8:int-be"
 COLUMNS = "depot=28:8:text,status=36:16:text,device=52:8:text,address=60:40:text"
 RECORD_SIZE = 100

@@ -16,6 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
+from command_line import DEFAULT_BINARY
 from dataset import Run, generate_dataset, verify_output
 from local_cluster import POLL_INTERVAL_SECONDS, LocalCluster
 from machine import limit_memory, list_files, prepare_cache
@@ -66,7 +67,7 @@ def main() -> None:
     add("--distribution", nargs="+", default=[*DISTRIBUTIONS, "counter-ids"], metavar="NAME")
     add("--size", type=parse_size, default=2 * GB)
     add("--useless-sample", action="store_true", help="treats all sampled keys as equal")
-    add("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/rangesort")
+    add("--binary", type=Path, default=DEFAULT_BINARY)
     arguments = parser.parse_args()
     max_percent = 0.0
     for distribution in arguments.distribution:

@@ -17,6 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import peers
+from command_line import BUILD_DIRECTORY, DEFAULT_BINARY, create_parser
 from dataset import Dataset, Run, compress_dataset, generate_dataset, verify_output
 from figures import Figures, format_paired_ratios, print_table
 from local_cluster import PHASES, measure_rangesort
@@ -24,13 +25,11 @@ from machine import build_tool, limit_cores, limit_memory, prepare_cache
 from workloads import (GB, INPUT_COMPRESSIONS, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload,
                        parse_fault, parse_size)
 
-BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 FLOOR_MODES = ("buffered", "direct", "mixed")
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     add = parser.add_argument
     add("workload", choices=WORKLOADS)
     add("--binary", type=Path, action="append", help="repeat to alternate versions")
@@ -69,7 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, help="holds input, scratch and output; may be a tmpfs")
     arguments = parser.parse_args()
     arguments.binary = [path.resolve() for path in
-                        arguments.binary or [BUILD_DIRECTORY / "rangesort"]]
+                        arguments.binary or [DEFAULT_BINARY]]
     arguments.workload = dataclasses.replace(WORKLOADS[arguments.workload], **{
         field.name: getattr(arguments, field.name) for field in dataclasses.fields(Workload)
         if getattr(arguments, field.name) is not None})

@@ -27,6 +27,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
+from command_line import DEFAULT_BINARY, create_parser
 from dataset import Dataset, Run, generate_dataset, verify_output
 from figures import Figures
 from local_cluster import LocalCluster
@@ -251,15 +252,14 @@ def print_table(title: str, rows: dict[str, list[Figures]]) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     add = parser.add_argument
     add("--part", nargs="+", choices=PARTS, default=PARTS)
     add("--distribution", nargs="+", choices=DISTRIBUTIONS, metavar="NAME")
     add("--size", type=parse_size, default=2 * GB,
         help="of each distribution; stability uses a quarter, scaling half and five times")
     add("--repeats", type=int, default=3, help="of distributions, small-files and scaling")
-    add("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/rangesort")
+    add("--binary", type=Path, default=DEFAULT_BINARY)
     add("--baseline", type=Path, help="an earlier binary, which alternates in distributions")
     add("--directory", type=Path, default=Path("/dev/shm"),
         help="holds input, scratch and output: 35 GB; on a tmpfs, no disk wait hides a CPU cost")

@@ -22,6 +22,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from command_line import create_comparison_parser
 from figures import Figures, print_table
 from latency_proxy import LatencyProxy
 from machine import run_command, start_process
@@ -31,11 +32,8 @@ RECORD_SIZE = 100
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_comparison_parser(__doc__)
     add = parser.add_argument
-    add("--build", type=lambda text: text.split("=", 1), action="append", required=True,
-        metavar="NAME=BINARY", help="repeat to alternate builds")
     add("--directory", type=Path, required=True, help="holds the store and scratch")
     add("--files", type=int, default=10_000)
     add("--records-per-file", type=int, default=200)
@@ -43,7 +41,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--tail-fraction", type=float, action="append",
         help="the share of requests in the tail; repeat to alternate; default: 0 and 0.01")
     add("--tail-seconds", type=float, default=5)
-    add("--rounds", type=int, default=3)
     return parser.parse_args()
 
 

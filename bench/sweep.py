@@ -5,19 +5,18 @@ Example: bench/sweep.py --page-cache 64 --reads 75 \\
              build/bench/micro/sweep_benchmark 2000 1 115 8 2 236
 """
 
-import argparse
 import subprocess
 import tempfile
 from pathlib import Path
 
 from cluster.usage import call_periodically
 from cluster.worker_cgroups import WorkerCgroups
+from command_line import create_parser
 from workloads import MIB
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = create_parser(__doc__)
     parser.add_argument("--page-cache", type=int, required=True, help="in MiB")
     parser.add_argument("--reads", type=int, help="caps the disk reads per second")
     parser.add_argument("command", nargs="+")

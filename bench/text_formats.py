@@ -2,21 +2,23 @@
 """Times `sort` beside DuckDB on CSV and JSON Lines, and beside GNU sort on lines.
 
 Each gets one file, 8 cores and 1 GiB of memory in all, and they run alternately. DuckDB also
-generates the input, which later calls for a --directory reuse. With --check, each output of
-rangesort is compared with that of a stable GNU sort.
+generates the input, which later calls for a --directory reuse. With --check, each output is
+compared with that of a stable GNU sort.
 
 Example: bench/text_formats.py --duckdb /opt/bin/duckdb --directory /mnt/bench --gigabytes 2
 """
 
 import argparse
+import itertools
 import os
-import resource
 import shlex
-import shutil
-import subprocess
-import time
+import tempfile
 from pathlib import Path
 from typing import NamedTuple
+
+from command_line import DEFAULT_BINARY, add_round_options, create_parser
+from figures import Figures, load_results, print_table, save_result
+from machine import limit_cores, time_commands
 
 CORE_COUNT = 8
 RECORD_BYTES = {"csv": 102, "jsonl": 187}
@@ -50,21 +52,15 @@ CASES = {
 }
 
 
-def run_shell(command: str) -> str:
-    return subprocess.run(["bash", "-o", "pipefail", "-c", command], check=True, text=True,
-                          stdout=subprocess.PIPE, env={**os.environ, "LC_ALL": "C"}).stdout
+def run_shell(command: str) -> Figures:
+    return time_commands(["bash", "-o", "pipefail", "-c", command],
+                         env={**os.environ, "LC_ALL": "C"})
 
 
-def time_command(command: str) -> str:
-    """The time includes making the output durable."""
-    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:CORE_COUNT]))
+def time_shell(command: str) -> Figures:
     os.sync()
-    before, start_time = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
-    run_shell(f"taskset -c {cores} {command}")
-    wall_seconds = time.monotonic() - start_time
-    after = resource.getrusage(resource.RUSAGE_CHILDREN)
-    cpu_seconds = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
-    return f"wall_seconds={wall_seconds:.2f} cpu_seconds={cpu_seconds:.1f}"
+    with limit_cores(CORE_COUNT):
+        return run_shell(command)
 
 
 def make_duckdb_command(arguments: argparse.Namespace, query: str, path: Path, limits: str) -> str:
@@ -82,22 +78,31 @@ def generate_input(arguments: argparse.Namespace, extension: str) -> Path:
     return path
 
 
-def check_output(case: Case, input_path: Path, work: Path) -> None:
+def check_output(case: Case, input_path: Path, output_glob: str, work: Path,
+                 is_stable: bool) -> None:
+    """DuckDB also formats times anew, so only its first key column is compared."""
     skip = "tail -q -n +2" if case.extension == "csv" and case.sql_order else "cat"
-    run_shell(f"cmp <({skip} {work}/sorted/part-*) "
-              f"<({skip} {input_path} | sort -s -t, {case.gnu_key} -S 25% -T {work})")
+    expected_path = input_path.with_name(f"{input_path.name}{case.gnu_key.replace(' ', '')}.sorted")
+    if not expected_path.exists():
+        run_shell(f"{skip} {input_path} | sort -s -t, {case.gnu_key} -S 25% -T {work} "
+                  f"-o {work}/expected && mv {work}/expected {expected_path}")
+    select = "cat" if is_stable else f"cut -d, -f{case.gnu_key[2]}"
+    run_shell(f"cmp <({skip} {output_glob} | {select}) <({select} {expected_path})")
 
 
-def measure_case(arguments: argparse.Namespace, case: Case, work: Path) -> str:
-    input_path = generate_input(arguments, case.extension)
-    own_times = time_command(
+def measure_rangesort(arguments: argparse.Namespace, case: Case, input_path: Path,
+                      work: Path) -> Figures:
+    figures = time_shell(
         f"{arguments.binary} sort --input {input_path} --output {work}/sorted {case.options} "
-        f"--stable --workers {CORE_COUNT} --memory 128MiB --scratch {work} 2>{work}/log >&2")
+        f"--stable --workers {CORE_COUNT} --memory 128MiB --scratch {work}")
     if arguments.check:
-        check_output(case, input_path, work)
-    shutil.rmtree(work / "sorted")
-    if not arguments.peers:
-        return own_times
+        check_output(case, input_path, f"{work}/sorted/part-*", work, is_stable=True)
+    return figures
+
+
+def measure_peer(arguments: argparse.Namespace, case: Case, input_path: Path,
+                 work: Path) -> Figures:
+    """As for rangesort, the time includes making the output durable."""
     output_path = work / f"peer.{case.extension}"
     command = f"sort -s --parallel={CORE_COUNT} -S 1G -T {work} -o {output_path} {input_path}"
     if case.sql_order:
@@ -105,13 +110,15 @@ def measure_case(arguments: argparse.Namespace, case: Case, work: Path) -> str:
             arguments, f"FROM '{input_path}' ORDER BY {case.sql_order}", output_path,
             f"SET threads = {CORE_COUNT}; SET memory_limit = '1GiB'; "
             f"SET temp_directory = '{work}';")
-    return f"{own_times} peer: {time_command(f'{command} && sync {output_path}')}"
+    figures = time_shell(f"{command} && sync {output_path}")
+    if arguments.check:
+        check_output(case, input_path, str(output_path), work, is_stable=not case.sql_order)
+    return figures
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--binary", default="build/rangesort")
+    parser = create_parser(__doc__)
+    parser.add_argument("--binary", default=DEFAULT_BINARY)
     parser.add_argument("--duckdb", default="duckdb")
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--gigabytes", type=float, default=2)
@@ -119,12 +126,19 @@ def main() -> None:
     parser.add_argument("--case", choices=CASES, action="append")
     parser.add_argument("--check", action="store_true")
     parser.add_argument("--peers", action=argparse.BooleanOptionalAction, default=True)
+    add_round_options(parser)
     arguments = parser.parse_args()
-    for name in arguments.case or CASES:
-        work = arguments.directory / "work"
-        work.mkdir(parents=True)
-        print(name, measure_case(arguments, CASES[name], work), flush=True)
-        shutil.rmtree(work)
+    programs = {"rangesort": measure_rangesort,
+                **({"peer": measure_peer} if arguments.peers else {})}
+    results = load_results(arguments.results)
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    input_paths = {name: generate_input(arguments, CASES[name].extension)
+                   for name in arguments.case or CASES}
+    for _, name, program in itertools.product(range(arguments.rounds), input_paths, programs):
+        with tempfile.TemporaryDirectory(dir=arguments.directory) as work:
+            save_result(results, arguments.results, f"{name} {program}",
+                        programs[program](arguments, CASES[name], input_paths[name], Path(work)))
+    print_table(results)
 
 
 if __name__ == "__main__":

@@ -33,7 +33,7 @@ def find_interface(ip_address: str) -> str:
 
 
 @contextlib.contextmanager
-def call_periodically(function: Callable[[], None],
+def call_periodically(function: Callable[[], object],
                       interval_seconds: float = SAMPLE_INTERVAL_SECONDS) -> Iterator[None]:
     stop_event = threading.Event()
 
