@@ -21,7 +21,7 @@ The column and the retractions belong to the file (`InputFile.sources`), whether
 - In a compaction, a row gets its new source index in the map. Offsets from a run's first source would not do: a run may have any index of several outputs.
 - Such a text file has one map, because a part does not know the index of its first record. Such a split records no run starts, because the sizes of segments come from its runs.
 
-Two refusals stay. A fixed-width run has 16 bits for a source, so an output of release 1.0 cannot be compacted. Outputs with source columns beyond a reducer's memory are not mapped instead, because that is decided after the listing, and only an external run's first file has the retracted indexes.
+Two refusals stay. A fixed-width run has 16 bits for a source, so an output of release 1.0 cannot be compacted. Outputs beyond a reducer's memory are mapped instead, except in a compaction at fixed width, and except one whose ranges times retractions exceed 100,000: only its first file has the retracted indexes. The first version refused all of those, and the chaos workload of datasets met that with five outputs.
 
 ## Also found
 

@@ -17,6 +17,9 @@ namespace {
 
 // Of all outputs of a job, whose state holds them.
 constexpr uint64_t kMaxSampleBytes = 16 * kMiB;
+// Of the retracted indexes in all files of one external run. With a copy in each file, maps can
+// replace the run.
+constexpr uint64_t kMaxCopiedIndexCount = 100'000;
 
 // Returns the size to which the output's normalized keys are cut to give the job's, if there is
 // one.
@@ -83,7 +86,8 @@ void describe_sources(const ListedOutput& output, uint32_t first_index, const Ra
       column.set_url(storage::join_url(output.url, range.sources.path));
       column.set_seed(range.sources.seed);
     }
-    if (index > 0 && files[index]->has_sorted_range()) continue;
+    const bool is_large = files.size() * manifest.retracted_sources.size() > kMaxCopiedIndexCount;
+    if (index > 0 && is_large && files[index]->has_sorted_range()) continue;
     for (const output::RetractedSource& source : manifest.retracted_sources) {
       sources.add_retracted_indexes(source.index);
       if (index > 0) continue;

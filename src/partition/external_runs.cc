@@ -52,6 +52,12 @@ std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
     end_ordinal = range.first_ordinal() + range.unit_count();
     ExternalRun& run = runs.back();
     run.end_file_index = index + 1;
+    if (run.sources) {
+      run.can_be_mapped =
+          run.can_be_mapped &&
+          (job.request().has_text_format() || !job.request().stores_sources()) &&
+          file.sources().retracted_indexes_size() == run.sources->retracted_indexes_size();
+    }
     run.name = IdentityHash(run.name)
                    .add_bytes(file.url())
                    .add_values({end_ordinal, file.checksum(), range.block_digest()})
@@ -97,13 +103,13 @@ Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& jo
     return runs;
   }
   std::ranges::stable_sort(runs, std::greater(), [](const ExternalRun& run) {
-    return std::pair(run.sources.has_value(), run.size_bytes);
+    return std::pair(!run.can_be_mapped, run.size_bytes);
   });
   stream_bytes = file_count = 0;
   for (size_t index = 0; index < runs.size(); ++index) {
     add_run(runs[index]);
     if (fits_reducer(/*has_other_runs=*/true, index + 1)) continue;
-    if (runs[index].sources) {
+    if (!runs[index].can_be_mapped) {
       return make_error(
           StatusCode::kInvalidArgument,
           "output_count={} with source columns and file_count={} are more than a reduce "

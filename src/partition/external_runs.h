@@ -56,15 +56,16 @@ struct ExternalRun {
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   uint64_t max_row_bytes = 0;
-  // Of its first file. Only that has the retracted indexes, so maps cannot replace such a run.
-  std::optional<proto::RangeSources> sources;
+  std::optional<proto::RangeSources> sources;  // Of its first file.
+  // False if only that file has the retracted indexes, or in a compaction of fixed-width records.
+  bool can_be_mapped = true;
 };
 
 // Returns the runs in input order. Before the plan, these are the candidates.
 std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job);
 
 // Returns the largest candidates that a reducer with `slot_bytes` can read together, in input
-// order. Returns kInvalidArgument if that omits one whose sources the job needs.
+// order. Returns kInvalidArgument if that omits one that cannot be mapped.
 Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& job,
                                                       uint64_t slot_bytes);
 

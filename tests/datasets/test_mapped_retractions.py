@@ -161,3 +161,29 @@ def test_text_with_long_records(cluster, storage, format_name, compression):
         assert dataset.run_read().stdout == expected
         assert dataset.get_status()["partitions"][0]["output_count"] == 1
     cluster.run_command("verify", dataset.url)
+
+
+def test_outputs_beyond_the_memory_of_a_reducer_are_mapped(cluster, storage):
+    """Each output has a record of 100 kB, so that its stream needs 800 kB."""
+    cluster.start(2, memory="16MiB")
+    dataset, rows = Dataset(cluster), {}
+    arguments = [{KEY: KEYS["csv"]}.get(part, part) for part in
+                 dataset.get_sync_arguments("--ranges", 2)]
+    for index in range(7):
+        for name in (f"kept-{index}", f"withdrawn-{index}"):
+            rows[name] = [*make_scans(random.Random(name), 2000), (name, 1, "x" * 100_000)]
+            storage.write_file(dataset.get_file_path(f"day/{name}.csv"),
+                               encode_rows("csv", rows[name]))
+        cluster.run_command(*arguments)
+    dataset.withdraw_file("day/withdrawn-*.csv")
+    rows = {name: file_rows for name, file_rows in rows.items() if name.startswith("kept")}
+    expected = encode_rows("csv", sorted(sum(rows.values(), []), key=get_order))
+    url = storage.get_url("month")
+    result = dataset.run_command("export", "--json", "--output", url,
+                                 *dataset.get_cluster_options())
+    assert json.loads(result.stdout)["maps"]["total"] > 0
+    assert cluster.run_command("read", url).stdout == expected
+    dataset.run_command("compact", *dataset.get_cluster_options())
+    withdraw_files(dataset, rows, ["kept-2"], "csv")
+    assert dataset.run_read().stdout == encode_rows(
+        "csv", sorted(sum(rows.values(), []), key=get_order))
