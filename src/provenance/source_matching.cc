@@ -142,6 +142,8 @@ class SourceMatcher {
       }
       return Status();
     };
+    // The simulator would give even one batch a thread, and so a random delay.
+    if (batch_count == 1) return visit_batch(0, 0).IgnoreError();
     run_in_parallel(batch_count, kMaxThreadCount, visit_batch).IgnoreError();
   }
 
