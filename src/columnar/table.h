@@ -106,6 +106,23 @@ struct ValueAccess {
     return hash * kFactor;
   }
 
+  // A hash whose low bits are well distributed. Requires SSE4.2.
+  [[gnu::always_inline]] uint64_t compute_crc(const std::byte* bytes) const {
+    uint64_t crc = 0;
+    const auto add_word = [&](uint64_t word) {
+      asm volatile("crc32q %1, %0" : "+r"(crc) : "rm"(word));
+    };
+    visit_parts([&](size_t offset) {
+      if constexpr (kIsPair) {
+        add_word(load_value<uint64_t>(bytes + offset));
+        add_word(load_value<uint64_t>(bytes + offset + kWordBytes));
+      } else {
+        add_word(load_value<Part>(bytes + offset));
+      }
+    });
+    return crc;
+  }
+
   // These two require kFitsWord. A word is little-endian.
   [[gnu::always_inline]] uint64_t load_word(const std::byte* bytes) const {
     uint64_t word = 0;

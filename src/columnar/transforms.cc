@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/avx2.h"
+
 namespace rangesort::columnar {
 namespace {
 
@@ -14,6 +16,47 @@ uint32_t find_bytes(__m128i bytes, __m128i values) {
 
 uint32_t measure_token(__m128i bytes, __m128i delimiters) {
   return std::countr_zero(find_bytes(bytes, delimiters) | 1U << (TextBuffer::kTokenBytes - 1)) + 1;
+}
+
+template <bool kUsesCrc, typename Access>
+[[gnu::always_inline]] inline size_t list_distinct_rows(Table table, Access access,
+                                                        RowIndex* hash_table, RowIndex* hashes,
+                                                        RowIndex* first_rows, RowIndex* indexes) {
+  const std::byte* value = table.get_row(table.row_count - 1);
+#pragma GCC unroll 4
+  for (size_t end = table.row_count; end > 0; --end, value -= table.stride) {
+    const size_t hash = kUsesCrc
+                            ? access.compute_crc(value) % kHashTableSize
+                            : access.hash_value(value) >> (64 - std::countr_zero(kHashTableSize));
+    hashes[end - 1] = hash;
+    hash_table[hash] = end - 1;
+  }
+  // The hash table is complete and read-only now, so iterations overlap.
+  size_t count = 0;
+  value = table.data;
+#pragma GCC unroll 4
+  for (size_t row = 0; row < table.row_count; ++row, value += table.stride) {
+    size_t first_row = hash_table[hashes[row]];
+    if (!access.is_equal(value, table.get_row(first_row))) [[unlikely]] {
+      // The first row's hash is no longer needed. It names the last row that collided with it.
+      RowIndex& other_row = hashes[first_row];
+      if (other_row >= row || !access.is_equal(value, table.get_row(other_row))) other_row = row;
+      first_row = other_row;
+    }
+    first_rows[count] = row;
+    indexes[row] = count;
+    indexes[row] = indexes[first_row];
+    count += first_row >= row ? 1 : 0;
+  }
+  return count;
+}
+
+template <typename Access>
+RS_AVX2 size_t list_distinct_rows_with_avx2(Table table, Access access, RowIndex* hash_table,
+                                            RowIndex* hashes, RowIndex* first_rows,
+                                            RowIndex* indexes) {
+  return list_distinct_rows</*kUsesCrc=*/true>(table, access, hash_table, hashes, first_rows,
+                                               indexes);
 }
 
 }  // namespace
@@ -55,33 +98,10 @@ size_t find_runs(Table table, RowIndex* first_rows) {
 size_t find_distinct_rows(Table table, RowIndex* hash_table, RowIndex* hashes, RowIndex* first_rows,
                           RowIndex* indexes) {
   return dispatch_width(table.width, [=](auto access) {
-#pragma GCC unroll 4
-    for (size_t end = table.row_count; end > 0; --end) {
-      const size_t row = end - 1;
-      const size_t hash =
-          access.hash_value(table.get_row(row)) >> (64 - std::countr_zero(kHashTableSize));
-      hashes[row] = hash;
-      hash_table[hash] = row;
-    }
-    // The hash table is complete and read-only now, so iterations overlap.
-    size_t count = 0;
-#pragma GCC unroll 4
-    for (size_t row = 0; row < table.row_count; ++row) {
-      size_t first_row = hash_table[hashes[row]];
-      if (!access.is_equal(table.get_row(row), table.get_row(first_row))) [[unlikely]] {
-        // The first row's hash is no longer needed. It names the last row that collided with it.
-        RowIndex& other_row = hashes[first_row];
-        if (other_row >= row || !access.is_equal(table.get_row(row), table.get_row(other_row))) {
-          other_row = row;
-        }
-        first_row = other_row;
-      }
-      first_rows[count] = row;
-      indexes[row] = count;
-      indexes[row] = indexes[first_row];
-      count += first_row == row ? 1 : 0;
-    }
-    return count;
+    return has_avx2() ? list_distinct_rows_with_avx2(table, access, hash_table, hashes, first_rows,
+                                                     indexes)
+                      : list_distinct_rows</*kUsesCrc=*/false>(table, access, hash_table, hashes,
+                                                               first_rows, indexes);
   });
 }
 
