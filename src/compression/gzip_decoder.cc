@@ -3,7 +3,7 @@
 #include <climits>
 #include <cstring>
 
-#include "compression/crc32.h"
+#include "base/crc32.h"
 #include "compression/decoder.h"
 #include "compression/deflate/inflater.h"
 #include "compression/gzip_header.h"

@@ -2,9 +2,10 @@
 
 #include <absl/strings/escaping.h>
 #include <endian.h>
-#include <libdeflate.h>
 
 #include <algorithm>
+
+#include "base/crc32.h"
 
 namespace rangesort::storage {
 namespace {
@@ -31,7 +32,7 @@ std::string format_trailer(uint64_t size_bytes, uint32_t checksum) {
 }  // namespace
 
 S3Request make_put_request(const std::string& url, std::string_view content) {
-  const uint32_t checksum = libdeflate_crc32(0, content.data(), content.size());
+  const uint32_t checksum = extend_crc32(0, std::as_bytes(std::span(content)));
   return {.http = {.method = "PUT",
                    .headers = {{kChecksumHeader, format_checksum(checksum)}},
                    .body = content},
@@ -79,7 +80,7 @@ Status StreamedBody::write_chunks(HttpStream& stream, std::span<const std::byte>
                                             /*has_more=*/true));
     }
     const size_t size_bytes = std::min(content.size(), kChunkBytes - chunk_offset);
-    checksum_ = libdeflate_crc32(checksum_, content.data(), size_bytes);
+    checksum_ = extend_crc32(checksum_, content.first(size_bytes));
     RS_RETURN_IF_ERROR(
         stream.write_fully({reinterpret_cast<const char*>(content.data()), size_bytes}));
     sent_bytes_ += size_bytes;

@@ -1,4 +1,4 @@
-#include "compression/crc32.h"
+#include "base/crc32.h"
 
 #include <gtest/gtest.h>
 #include <zlib.h>
@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-namespace rangesort::compression {
+namespace rangesort {
 namespace {
 
 TEST(Crc32Test, MatchesZlibForAnySizeAlignmentAndEarlierCrc) {
@@ -24,4 +24,4 @@ TEST(Crc32Test, MatchesZlibForAnySizeAlignmentAndEarlierCrc) {
 }
 
 }  // namespace
-}  // namespace rangesort::compression
+}  // namespace rangesort

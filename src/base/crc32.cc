@@ -2,7 +2,7 @@
 // Adding a word of 256 bits to the words 145, 183, 211 and 300 after it therefore replaces it
 // without changing the CRC. That leaves 300 words for libdeflate, whose carry-less multiplications
 // are slower: see journal/inflate.md.
-#include "compression/crc32.h"
+#include "base/crc32.h"
 
 #include <immintrin.h>
 #include <libdeflate.h>
@@ -11,7 +11,7 @@
 
 #include "base/avx2.h"
 
-namespace rangesort::compression {
+namespace rangesort {
 namespace {
 
 constexpr size_t kWordCount = 300;
@@ -75,4 +75,4 @@ uint32_t extend_crc32(uint32_t crc, std::span<const std::byte> bytes) {
   return bytes.empty() ? crc : libdeflate_crc32(crc, bytes.data(), bytes.size());
 }
 
-}  // namespace rangesort::compression
+}  // namespace rangesort
