@@ -109,6 +109,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [key-lookup](key-lookup.md): finding a key or a shard without an index.
 - [python-client](python-client.md): the Python package is a client of `rangesort read`.
 - [command-times](command-times.md): every command beside release 1.2; the pipe to Python, and 100,000 small files.
+- [measurements-2.0](measurements-2.0.md): other payloads, skewed keys, Spark and DuckDB.
 - [merged-reads](merged-reads.md): several outputs as one, and typed rows.
 
 ## Operations

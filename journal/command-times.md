@@ -28,4 +28,13 @@ Each change by itself, in single profiles on a busy machine. Release 1.2 took 7 
 | The comparison of sources fills its filter on 8 threads | 1.5 s | 0.7 s |
 | `verify` parses the input list once, not twice | 5.7 s | 4.1 s |
 
-The framing test also got an AVX2 loop, and the check of JSON token sizes searches with `memchr`; those were not measured by themselves. The screen was compared with the full test on 13,536 pairs of a file's start and a record size, from all generators, shared libraries and text. The full test refuses 7,552. Screening the first KiB lost 11 of them, all behind an ELF header. Screening the middle loses none.
+The framing test also got an AVX2 loop, and the check of JSON token sizes searches with `memchr`; those were not measured by themselves. The screen was compared with the full test on 13,536 pairs of a file's start and a record size, from all generators, shared libraries and text. The full test refuses 7,552. Screening the first KiB lost 11 of them, all behind an ELF header. Screening the middle loses none, and 5 of 42,586 in a later, larger corpus, all in the interior of one library.
+
+| Framing test of 64 KiB of scan events, with g++ | Microseconds | Finds lost, of 42,586 |
+|---|---|---|
+| Before | 730 | |
+| Screen and AVX2, chosen | 76 to 90 | 5 |
+| Also eight interleaved histograms: rejected, too little for its code | 66 | 0 more in the small corpus |
+| Also the column rate from 21 records: rejected | 41 | 573 |
+
+What remains is serial work of the coordinator. Each file has a sketch since 1.3, so `_inputs.json` has 89 MB instead of 42, and the coordinator packs the digests twice, compares them and writes them. The comparison could run beside the seal's listing, but the two were separated to bound memory.
