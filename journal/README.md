@@ -16,6 +16,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [faults-of-1.1](faults-of-1.1.md): the test of each wrong result and needless failure of 1.1, and how it fails there.
 - [text-decoders](text-decoders.md): decoders for lines, CSV, TSV and JSON Lines.
 - [text-readers](text-readers.md): `read`, `verify`, datasets and standard streams for text formats.
+- [converted-keys](converted-keys.md): float, packed and zoned keys at fixed width.
 - [deduplication](deduplication.md): `--unique` and `--duplicate-records`, and the proof that only duplicates were dropped.
 - [text-jobs](text-jobs.md): text formats through a job: headers, proved parts, rejected records and speed.
 - [record-framing](record-framing.md): detecting input that is not records.

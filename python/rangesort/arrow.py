@@ -87,11 +87,13 @@ def _get_type(field: Field) -> pyarrow.DataType:
         return pyarrow.string()
     if field.type == "bytes":
         return pyarrow.binary(field.length)
+    if field.is_decimal:
+        return pyarrow.decimal128(2 * field.length - 1 if field.type == "packed" else field.length)
     return pyarrow.from_numpy_dtype(np.dtype(field.numpy_format).newbyteorder("="))
 
 
 def _get_format(field: Field) -> str:
-    return field.numpy_format if field.is_integer else f"V{field.length}"
+    return field.numpy_format if field.is_native else f"V{field.length}"
 
 
 def _copy_fields(records: np.ndarray) -> list[np.ndarray]:
@@ -107,6 +109,8 @@ def _copy_fields(records: np.ndarray) -> list[np.ndarray]:
 
 def _make_array(field: Field, values: np.ndarray) -> pyarrow.Array:
     content = values.view(np.uint8)
+    if field.is_decimal:
+        return _make_decimal_array(field, content.reshape(-1, field.length))
     if field.type != "text":
         return pyarrow.Array.from_buffers(_get_type(field), len(values),
                                           [None, pyarrow.py_buffer(content)])
@@ -119,6 +123,26 @@ def _make_array(field: Field, values: np.ndarray) -> pyarrow.Array:
     if content[field.length - 1::field.length].min() > ord(" "):
         return padded
     return pyarrow.compute.ascii_rtrim(padded, characters=TEXT_PADDING)
+
+
+def _make_decimal_array(field: Field, rows: np.ndarray) -> pyarrow.Array:
+    """Raises ValueError for a malformed value, which only a column outside the key can have."""
+    high, low = rows >> 4, rows & 15
+    if field.type == "packed":
+        digits, signs = np.stack([high, low], axis=2).reshape(len(rows), -1)[:, :-1], low[:, -1]
+    else:
+        digits, signs = low, high[:, -1]
+    is_invalid = (digits > 9).any(axis=1) | (signs <= 9)
+    if field.type == "zoned":
+        is_invalid |= (high[:, :-1] != 15).any(axis=1)
+    if is_invalid.any():
+        raise ValueError(f"field={field.name}: value=0x{rows[is_invalid][0].tobytes().hex()} is "
+                         f"not of type={field.type}")
+    text = np.column_stack([np.where((signs == 0xb) | (signs == 0xd), ord("-"), ord("+")),
+                            digits + ord("0")]).astype(np.uint8, order="C")
+    offsets = np.arange(0, text.size + 1, text.shape[1], np.int32)
+    return pyarrow.StringArray.from_buffers(len(rows), pyarrow.py_buffer(offsets),
+                                            pyarrow.py_buffer(text)).cast(_get_type(field))
 
 
 def _needs_escapes(content: np.ndarray, strings: pyarrow.StringArray) -> bool:

@@ -60,6 +60,8 @@ class KeyColumn:
 
 def find_fixed_column(key_field: Field, table_field: Field) -> KeyColumn | None:
     """`columns` may have given the field another type, and so another order."""
+    if any(field.is_float or field.is_decimal for field in (key_field, table_field)):
+        return None
     if table_field.type != key_field.type and (table_field.is_integer or key_field.is_integer):
         return None
     return KeyColumn(key_field.name, key_field.is_descending,

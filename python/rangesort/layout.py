@@ -1,15 +1,16 @@
 """The fields of a record, as the program describes them, and keys in its syntax."""
 
 import dataclasses
+import decimal
 import operator
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
 CHANGE_BYTES = len("insert")
 
-FieldValue = bytes | str | int
+FieldValue = bytes | str | int | float | decimal.Decimal
 # The value of the first key field, or the values of the leading key fields.
 Key = FieldValue | tuple[FieldValue, ...]
 
@@ -27,16 +28,32 @@ class Field:
         return self.type.startswith(("int-", "uint-"))
 
     @property
+    def is_float(self) -> bool:
+        return self.type.startswith("float-")
+
+    @property
+    def is_decimal(self) -> bool:
+        return self.type in ("packed", "zoned")
+
+    @property
+    def is_native(self) -> bool:
+        """Whether NumPy has a numeric type for it."""
+        return self.is_integer or self.is_float
+
+    @property
     def numpy_format(self) -> str:
-        if not self.is_integer:
+        if not self.is_native:
             return f"S{self.length}"
         return f"{'<' if self.type.endswith('-le') else '>'}{self.type[0]}{self.length}"
 
     def format_value(self, value: FieldValue) -> str:
-        if isinstance(value, (bytes, str)) == self.is_integer:
+        if isinstance(value, (bytes, str)) == (self.is_native or self.is_decimal):
             raise TypeError(f"field={self.name}: value={value!r} is not of type={self.type}")
         if not isinstance(value, (bytes, str)):
-            return str(operator.index(value))
+            if self.is_float:
+                return repr(float(value))
+            return f"{value:f}" if isinstance(value, decimal.Decimal) else str(
+                operator.index(cast(int, value)))
         content = value.encode() if isinstance(value, str) else value
         # Hex suits every value, but text is easier to read in a message.
         if not content or (content.isalnum() and not content.startswith(b"0x")):

@@ -159,7 +159,8 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   "column's name or position, or a JSON path. TYPE is text\n"
                   "(default), int, decimal, float, timestamp or date\n"
                   "Fixed: FIELD is [NAME=]OFFSET:LENGTH[:TYPE][:desc]\n"
-                  "TYPE is bytes (default), uint-be, uint-le, int-be or int-le"},
+                  "TYPE is bytes (default), uint-be, uint-le, int-be, int-le,\n"
+                  "float-be, float-le, packed or zoned"},
                  job.key);
   set.add_literal_string(
       {"--delimiter", "BYTE", "Between fields (default: comma, tab, or in lines a space)"},

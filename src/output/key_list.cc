@@ -81,7 +81,7 @@ std::string KeyList::normalize_padding(std::string_view key) const {
   size_t end = 0;
   for (const sort::KeyField& field : format_->get_layout().get_fields()) {
     const size_t begin = std::exchange(end, end + field.length);
-    if (field.is_integer() || end > key.size()) continue;
+    if (field.is_number() || end > key.size()) continue;
     const char nul = field.descending ? '\xff' : '\0';
     for (size_t offset = end; offset > begin && ((key[offset - 1] ^ nul) & ~' ') == 0; --offset) {
       normalized[offset - 1] = nul;

@@ -25,9 +25,9 @@ inline constexpr uint32_t kSupersedingManifestFormatVersion = 3;
 inline constexpr uint32_t kTextManifestFormatVersion = 4;
 // Earlier releases would report column frames as damage.
 inline constexpr uint32_t kColumnsManifestFormatVersion = 5;
-// Earlier releases would take it for all records of its input files. It has any format and
-// compression.
-inline constexpr uint32_t kDeduplicatedManifestFormatVersion = 6;
+// Earlier releases would take a deduplicated output for all records of its input files, and report
+// a converted field (sort/converted_field.h) as damage. It has any format and compression.
+inline constexpr uint32_t kExtendedManifestFormatVersion = 6;
 using storage::kManifestName;
 
 // As proto::SourceColumnFile. Empty unless the output has more than one source.

@@ -2,7 +2,10 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
 #include "base/units.h"
+#include "output/columns.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
 #include "proto/output_file.h"
@@ -120,7 +123,7 @@ const char* get_block_size_name(bool is_text) {
 bool has_text_format(const JsonField& root) {
   const uint64_t version = root["format_version"].get_unsigned();
   return version == kTextManifestFormatVersion ||
-         (version == kDeduplicatedManifestFormatVersion && root.has_member("format"));
+         (version == kExtendedManifestFormatVersion && root.has_member("format"));
 }
 
 void decode_scalars(const JsonField& root, Manifest& manifest) {
@@ -209,8 +212,17 @@ DatasetMembership decode_membership(const JsonField& dataset) {
           dataset["supersedes_outputs"].get_boolean()};
 }
 
+bool has_converted_fields(const Manifest& manifest) {
+  if (manifest.text) return false;
+  const auto layout = sort::RecordLayout::parse(manifest.key, manifest.record_size);
+  if (!layout.ok()) return false;
+  const auto columns = parse_columns(manifest.columns, *layout);
+  return layout->has_converted_fields() ||
+         (columns.ok() && std::ranges::any_of(*columns, &sort::KeyField::is_converted));
+}
+
 uint32_t get_format_version(const Manifest& manifest) {
-  if (manifest.dropped) return kDeduplicatedManifestFormatVersion;
+  if (manifest.dropped || has_converted_fields(manifest)) return kExtendedManifestFormatVersion;
   if (manifest.compression == proto::COMPRESSION_COLUMNS) return kColumnsManifestFormatVersion;
   if (manifest.text) return kTextManifestFormatVersion;
   if (manifest.dataset && manifest.dataset->supersedes_outputs) {
@@ -223,7 +235,7 @@ Result<proto::Compression> decode_compression(const JsonField& root) {
   const uint64_t version = root["format_version"].get_unsigned();
   const std::string name = root.has_member("compression") ? root["compression"].get_string() : "";
   const bool has_columns = version == kColumnsManifestFormatVersion ||
-                           (version == kDeduplicatedManifestFormatVersion &&
+                           (version == kExtendedManifestFormatVersion &&
                             name == proto::get_output_compression_name(proto::COMPRESSION_COLUMNS));
   if (version != kCompressedManifestFormatVersion && !has_columns && name.empty())
     return proto::COMPRESSION_NONE;
@@ -335,7 +347,7 @@ Result<Manifest> parse_manifest(std::string_view content) {
   if (!document.contains("ranges") && !document.contains("job_id")) {
     return make_error(StatusCode::kNotFound, "not a rangesort manifest");
   }
-  RS_RETURN_IF_ERROR(check_format_version(document, kDeduplicatedManifestFormatVersion));
+  RS_RETURN_IF_ERROR(check_format_version(document, kExtendedManifestFormatVersion));
   const JsonField root(document, "", error);
   decode_scalars(root, manifest);
   if (root.has_member("dataset")) manifest.dataset = decode_membership(root["dataset"]);
@@ -346,7 +358,7 @@ Result<Manifest> parse_manifest(std::string_view content) {
     manifest.retracted_input = {retracted["record_count"].get_unsigned(),
                                 retracted["checksum"].get_checksum()};
   }
-  if (root["format_version"].get_unsigned() == kDeduplicatedManifestFormatVersion) {
+  if (root.has_member("deduplication")) {
     manifest.dropped = decode_dropped_records(root["deduplication"]);
   }
   if (root.has_member("rejected")) manifest.rejected = decode_rejected_records(root["rejected"]);

@@ -212,7 +212,7 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
 // --key and text columns take a text for one value, whether spaces or NUL bytes pad it. Returns the
 // normalized `value` with the padding that sorts first, or as it is if it is no such text.
 std::string get_first_padding(const sort::KeyField& field, const std::string& value) {
-  if (field.is_integer()) return value;
+  if (field.is_number()) return value;
   const auto apply_mask = [&](char byte) -> char { return field.descending ? ~byte : byte; };
   std::string text =
       value.substr(0, value.find_last_not_of({apply_mask('\0'), apply_mask(' ')}) + 1);
@@ -270,7 +270,7 @@ uint64_t get_start_rank(Shard shard, const Intervals& deciding) {
 }
 
 bool has_padding(const OutputFormat& format) {
-  return !format.is_text() && !format.get_layout().get_fields()[0].is_integer();
+  return !format.is_text() && !format.get_layout().get_fields()[0].is_number();
 }
 
 // Returns the least value of the first key field in this or a later shard, or nothing if they are

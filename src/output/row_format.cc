@@ -9,6 +9,7 @@
 
 #include "base/utf8.h"
 #include "output/columns.h"
+#include "sort/converted_field.h"
 #include "sort/key_text.h"
 
 namespace rangesort::output {
@@ -145,7 +146,7 @@ RowFormatter::RowFormatter(RowFormat format, const sort::RecordLayout& layout,
       max_row_bytes_(has_payload_ ? record_size_ * kMaxEscapeBytes + kMaxCellOverheadBytes : 0) {
   const std::vector<sort::KeyField> fields = list_table_fields(layout, columns);
   for (const sort::KeyField& field : fields) cells_.push_back(add_column(field));
-  if (has_payload_) header_ += "," + make_unused_name("payload", fields);
+  if (has_payload_) header_.append(",").append(make_unused_name("payload", fields));
   if (suffix) suffix_cell_ = add_column(*suffix);
   if (format == RowFormat::kCsv) header_ += '\n';
 }
@@ -184,8 +185,17 @@ char* RowFormatter::write_cell(const sort::KeyField& field, const std::byte* rec
                                char* output) const {
   const std::string_view bytes(reinterpret_cast<const char*>(record + field.offset), field.length);
   if (field.is_integer()) return sort::write_decimal(field, bytes, output);
+  if (field.is_converted() && sort::is_valid_value(field, bytes)) {
+    const std::string number = sort::format_stored_value(field, bytes);
+    // JSON has no infinity and no NaN.
+    const bool is_string = format_ == RowFormat::kJsonLines && !absl::ascii_isdigit(number.back());
+    return is_string ? write_json_string(number, output) : write_text(number, output);
+  }
   const bool is_text = field.type == sort::FieldType::kText;
-  const std::string_view text = is_text ? remove_padding(bytes, ' ') : sort::find_plain_text(bytes);
+  // A column's malformed decimal is written in hex.
+  const std::string_view text = is_text                ? remove_padding(bytes, ' ')
+                                : field.is_converted() ? ""
+                                                       : sort::find_plain_text(bytes);
   if (is_text || !text.empty()) {
     return format_ == RowFormat::kCsv ? write_csv_text(text, /*escapes_backslash=*/is_text, output)
                                       : write_json_string(text, output);

@@ -11,6 +11,8 @@
 #include <array>
 #include <charconv>
 
+#include "sort/converted_field.h"
+
 namespace rangesort::sort {
 namespace {
 
@@ -94,6 +96,7 @@ Result<std::vector<std::string>> split_values(const RecordLayout& layout, std::s
 }
 
 Result<std::string> parse_value(const KeyField& field, const std::string& text) {
+  if (field.is_converted()) return parse_ordered_value(field, text);
   return field.type == FieldType::kBytes ? parse_bytes(field, text) : parse_integer(field, text);
 }
 
@@ -137,8 +140,9 @@ std::vector<std::string> format_key_fields(const RecordLayout& layout, std::stri
   size_t key_offset = 0;
   for (const KeyField& field : layout.get_fields()) {
     std::string bytes = big_endian_fields.substr(key_offset, field.length);
-    if (field.is_little_endian()) std::ranges::reverse(bytes);
-    values.push_back(format_stored_bytes(field, bytes));
+    if (field.is_integer() && field.is_little_endian()) std::ranges::reverse(bytes);
+    values.push_back(field.is_converted() ? format_ordered_value(field, bytes)
+                                          : format_stored_bytes(field, bytes));
     key_offset += field.length;
   }
   return values;

@@ -1,6 +1,6 @@
 // Conversion between keys and the text that users read and type.
 //
-// An integer is written in decimal. A `bytes` field is written as text without its trailing NUL
+// A number is written in decimal. A `bytes` field is written as text without its trailing NUL
 // bytes if the rest is printable ASCII with no comma and no leading "0x"; otherwise as "0x" and
 // hex digits. Formatted keys parse back to the same key, less the trailing NUL bytes of a last
 // field that is written as text.

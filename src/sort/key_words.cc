@@ -1,9 +1,12 @@
 #include "sort/key_words.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <set>
 #include <span>
+
+#include "sort/converted_field.h"
 
 namespace rangesort::sort {
 
@@ -38,8 +41,30 @@ KeyWord::KeyWord(const RecordLayout& layout, uint32_t key_offset, uint32_t size_
     RecordMask& last = record_masks_.back();
     last.mask |= uint64_t{0xff} << (8 * (offset - last.record_offset));
   }
+  uint32_t field_start = 0;
+  for (const KeyField& field : layout.get_fields()) {
+    const uint32_t begin = std::max(field_start, key_offset);
+    const uint32_t end = std::min(field_start + field.length, key_offset + size_bytes);
+    if (field.is_converted() && begin < end) {
+      converted_parts_.push_back({field, begin - field_start, begin - key_offset, end - begin});
+    }
+    field_start += field.length;
+  }
   first_piece_ = pieces_.front();
-  is_single_load_ = pieces_.size() == 1 && first_piece_.is_big_endian && load_size_ == 8;
+  is_single_load_ = pieces_.size() == 1 && first_piece_.is_big_endian && load_size_ == 8 &&
+                    converted_parts_.empty();
+  compares_values_ = is_single_load_ || load_size_ < 8 || !converted_parts_.empty();
+}
+
+uint64_t KeyWord::replace_converted_parts(const std::byte* record, uint64_t word) const {
+  word = __builtin_bswap64(word);
+  for (const ConvertedPart& part : converted_parts_) {
+    std::array<std::byte, kMaxDecimalDigitCount> ordered;
+    write_ordered_form(part.field, record + part.field.offset, ordered.data());
+    std::memcpy(reinterpret_cast<std::byte*>(&word) + part.word_offset, &ordered[part.field_offset],
+                part.size_bytes);
+  }
+  return __builtin_bswap64(word);
 }
 
 uint64_t KeyWord::load_pieces(const std::byte* record) const {
@@ -55,6 +80,9 @@ uint64_t KeyWord::load_pieces(const std::byte* record) const {
     uint64_t value = load_bytes(record + piece.record_offset);
     if (piece.is_big_endian) value = __builtin_bswap64(value);
     word |= std::rotl(value, piece.rotation) & piece.mask;
+  }
+  if (!converted_parts_.empty()) [[unlikely]] {
+    word = replace_converted_parts(record, word);
   }
   return word ^ xor_mask_;
 }

@@ -36,7 +36,7 @@ class KeyWord {
 
   // Returns load_value(left) == load_value(right), without assembling a word of several pieces.
   bool has_equal_value(const std::byte* left, const std::byte* right) const {
-    if (is_single_load_ || load_size_ < 8) [[likely]] {
+    if (compares_values_) [[likely]] {
       return load_value(left) == load_value(right);
     }
     uint64_t difference = 0;
@@ -61,6 +61,14 @@ class KeyWord {
     bool is_big_endian = true;
   };
 
+  // The word's bytes that are those of a converted field's ordered form.
+  struct ConvertedPart {
+    KeyField field;
+    uint32_t field_offset;
+    uint32_t word_offset;
+    uint32_t size_bytes;
+  };
+
   static uint64_t load_bytes(const std::byte* bytes) {
     uint64_t value = 0;
     std::memcpy(&value, bytes, sizeof value);
@@ -68,13 +76,16 @@ class KeyWord {
   }
 
   uint64_t load_pieces(const std::byte* record) const;
+  uint64_t replace_converted_parts(const std::byte* record, uint64_t word) const;
 
   Piece first_piece_;
   uint64_t xor_mask_ = 0;
   bool is_single_load_ = false;
-  uint32_t load_size_;  // Below 8 for records shorter than that.
+  bool compares_values_ = false;  // In has_equal_value.
+  uint32_t load_size_;            // Below 8 for records shorter than that.
   std::vector<Piece> pieces_;
   std::vector<RecordMask> record_masks_;
+  std::vector<ConvertedPart> converted_parts_;
 };
 
 // Divides the normalized key into words of `word_size_bytes` (at most 8); the last may be shorter.

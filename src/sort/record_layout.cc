@@ -7,13 +7,17 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <span>
+
+#include "sort/converted_field.h"
 
 namespace rangesort::sort {
 namespace {
 
 // Indexed by FieldType.
-constexpr std::array<std::string_view, 6> kTypeNames = {"bytes",  "uint-be", "uint-le",
-                                                        "int-be", "int-le",  "text"};
+constexpr std::array<std::string_view, 10> kTypeNames = {
+    "bytes", "uint-be",  "uint-le",  "int-be", "int-le",
+    "text",  "float-be", "float-le", "packed", "zoned"};
 
 std::vector<std::string> split_and_trim(std::string_view text, char separator) {
   std::vector<std::string> parts = absl::StrSplit(std::string(text), separator);
@@ -57,8 +61,9 @@ Result<KeyField> parse_field(std::string_view text, uint32_t record_size, FieldR
     const auto* type_name = std::ranges::find(kTypeNames, parts[2]);
     if (type_name == kTypeNames.end() || (is_key && *type_name == "text")) {
       return make_field_error(
-          fmt::format("type=\"{}\" is not {}bytes, uint-be, uint-le, int-be or int-le", parts[2],
-                      is_key ? "" : "text, "));
+          fmt::format("type=\"{}\" is not {}bytes, uint-be, uint-le, int-be, int-le, float-be, "
+                      "float-le, packed or zoned",
+                      parts[2], is_key ? "" : "text, "));
     }
     field.type = static_cast<FieldType>(type_name - kTypeNames.begin());
   }
@@ -66,6 +71,15 @@ Result<KeyField> parse_field(std::string_view text, uint32_t record_size, FieldR
   if (field.is_integer() && (field.length > 8 || !std::has_single_bit(field.length))) {
     return make_field_error(
         fmt::format("length={} of an integer must be 1, 2, 4 or 8", field.length));
+  }
+  if (field.is_float() && field.length != sizeof(float) && field.length != sizeof(double)) {
+    return make_field_error(fmt::format("length={} of a float must be 4 or 8", field.length));
+  }
+  if (const uint32_t max_length =
+          kMaxDecimalDigitCount / (field.type == FieldType::kPacked ? 2 : 1);
+      field.is_converted() && field.length > max_length) {
+    return make_field_error(fmt::format("length={} of type={} must be at most {}", field.length,
+                                        get_type_name(field.type), max_length));
   }
   if (uint64_t{field.offset} + field.length > record_size) {
     return make_field_error(fmt::format("offset={} plus length={} exceeds record_size={}",
@@ -105,6 +119,7 @@ Result<RecordLayout> RecordLayout::parse(std::string_view key_specification, uin
 RecordLayout::RecordLayout(uint32_t record_size, std::vector<KeyField> fields)
     : record_size_(record_size), fields_(std::move(fields)) {
   for (const KeyField& field : fields_) {
+    has_converted_fields_ |= field.is_converted();
     for (uint32_t index = 0; index < field.length; ++index) {
       const uint32_t field_offset = field.is_little_endian() ? field.length - 1 - index : index;
       const int sign_mask = field.is_signed() && index == 0 ? 0x80 : 0;
@@ -131,8 +146,17 @@ std::string format_field_list(const std::vector<KeyField>& fields) {
 }
 
 void RecordLayout::normalize_key(const std::byte* record, std::byte* key) const {
+  std::byte* output = key;
   for (const KeyByte key_byte : key_bytes_) {
-    *key++ = record[key_byte.record_offset] ^ std::byte{key_byte.xor_mask};
+    *output++ = record[key_byte.record_offset] ^ std::byte{key_byte.xor_mask};
+  }
+  if (!has_converted_fields_) return;
+  for (const KeyField& field : fields_) {
+    const std::span<std::byte> bytes(key, field.length);
+    key += field.length;
+    if (!field.is_converted()) continue;
+    write_ordered_form(field, record + field.offset, bytes.data());
+    for (std::byte& byte : bytes) byte = field.descending ? ~byte : byte;
   }
 }
 
@@ -143,6 +167,7 @@ std::string RecordLayout::get_normalized_key(const std::byte* record) const {
 }
 
 int RecordLayout::compare_key(const std::byte* record, std::string_view key) const {
+  if (has_converted_fields_) return get_normalized_key(record).compare(key);
   const size_t common_size = std::min(key.size(), key_bytes_.size());
   for (size_t index = 0; index < common_size; ++index) {
     const KeyByte key_byte = key_bytes_[index];

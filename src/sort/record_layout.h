@@ -13,6 +13,7 @@ namespace rangesort::sort {
 inline constexpr uint32_t kMaxRecordSize = 65536;
 inline constexpr uint32_t kMaxKeySize = 256;
 inline constexpr uint32_t kMaxKeyFieldCount = 16;
+inline constexpr uint32_t kMaxDecimalDigitCount = 38;
 
 enum class FieldType {
   kBytes,
@@ -21,6 +22,11 @@ enum class FieldType {
   kIntBigEndian,
   kIntLittleEndian,
   kText,  // Only of a column.
+  // See converted_field.h.
+  kFloatBigEndian,
+  kFloatLittleEndian,
+  kPacked,
+  kZoned,
 };
 
 enum class FieldRole { kKey, kColumn };
@@ -32,12 +38,20 @@ struct KeyField {
   FieldType type = FieldType::kBytes;
   bool descending = false;
 
-  bool is_integer() const { return type != FieldType::kBytes && type != FieldType::kText; }
+  bool is_number() const { return type != FieldType::kBytes && type != FieldType::kText; }
+  bool is_float() const {
+    return type == FieldType::kFloatBigEndian || type == FieldType::kFloatLittleEndian;
+  }
+  bool is_converted() const {
+    return is_float() || type == FieldType::kPacked || type == FieldType::kZoned;
+  }
+  bool is_integer() const { return is_number() && !is_converted(); }
   bool is_signed() const {
     return type == FieldType::kIntBigEndian || type == FieldType::kIntLittleEndian;
   }
   bool is_little_endian() const {
-    return type == FieldType::kUintLittleEndian || type == FieldType::kIntLittleEndian;
+    return type == FieldType::kUintLittleEndian || type == FieldType::kIntLittleEndian ||
+           type == FieldType::kFloatLittleEndian;
   }
 };
 
@@ -51,7 +65,8 @@ std::string_view get_type_name(FieldType type);
 // Returns the canonical specification: lower-case types, no spaces, and `bytes` omitted.
 std::string format_field_list(const std::vector<KeyField>& fields);
 
-// One byte of a normalized key: record[record_offset] ^ xor_mask.
+// One byte of a normalized key: record[record_offset] ^ xor_mask. In a converted field, the byte of
+// its ordered form takes the place of the record's.
 struct KeyByte {
   uint16_t record_offset = 0;
   uint8_t xor_mask = 0;
@@ -60,7 +75,8 @@ struct KeyByte {
 // The size of a record and the fields of its key. Immutable and copyable.
 //
 // A normalized key sorts in memcmp order. It holds the fields in order: integers big-endian with
-// the sign bit flipped if signed, and descending fields complemented.
+// the sign bit flipped if signed, converted fields in their ordered form, and descending fields
+// complemented.
 class RecordLayout {
  public:
   // Parses comma-separated fields [NAME=]OFFSET:LENGTH[:TYPE][:desc]. Returns kInvalidArgument
@@ -72,6 +88,8 @@ class RecordLayout {
   uint32_t get_first_field_size() const { return fields_.front().length; }
   const std::vector<KeyField>& get_fields() const { return fields_; }
   const std::vector<KeyByte>& get_key_bytes() const { return key_bytes_; }
+
+  bool has_converted_fields() const { return has_converted_fields_; }
 
   std::string format_specification() const { return format_field_list(fields_); }
 
@@ -90,6 +108,7 @@ class RecordLayout {
   uint32_t record_size_;
   std::vector<KeyField> fields_;
   std::vector<KeyByte> key_bytes_;
+  bool has_converted_fields_ = false;
 };
 
 }  // namespace rangesort::sort

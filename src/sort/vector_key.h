@@ -21,6 +21,7 @@ class VectorKey {
 
   // Returns the fastest implementation that the key and the processor allow, or null.
   static std::shared_ptr<const VectorKey> create(const RecordLayout& layout) {
+    if (layout.has_converted_fields()) return nullptr;
     const std::shared_ptr<const VectorKey> key = create_permuted(layout);
     return key ? key : create_contiguous(layout);
   }

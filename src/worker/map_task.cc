@@ -6,6 +6,7 @@
 #include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "base/s3_url.h"
+#include "input/key_values.h"
 #include "input/record_scanner.h"
 #include "input/stored_checksums.h"
 #include "proto/input_file.h"
@@ -109,6 +110,8 @@ class SplitMapper {
     context_.set_activity(Activity::kSort);
     const uint64_t record_count = block.records.size() / record_size_;
     Status status = scanner_.add_records(block);
+    if (status.ok())
+      status = input::check_key_values(sort_options_.run_set.get_format().get_layout(), block);
     if (records_run_starts()) run_starts_.add_records(block, scanner_.get_split().runs_size());
     if (filter_.has_retractions()) {
       filter_.add_block(block);

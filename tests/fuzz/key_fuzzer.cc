@@ -36,6 +36,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     Result<std::string> key = sort::parse_key_prefix(*layout, lines.second);
     if (!key.ok()) continue;
     RS_CHECK(key->size() <= layout->get_key_size());
+    // Zeros are no ordered form of a converted field.
+    if (layout->has_converted_fields() && key->size() < layout->get_key_size()) continue;
     key->resize(layout->get_key_size());
     RS_CHECK(
         key->starts_with(sort::parse_key_prefix(*layout, sort::format_key(*layout, *key)).value()));
