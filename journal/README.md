@@ -381,6 +381,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [303](bug-303-sample-exceeds-a-small-slot.md) | A sample of zstd input aborts a small worker | fixed |
 | [304](bug-304-repeat-ignores-a-withdrawal.md) | A finished job is reported as current after a withdrawal from its input | fixed |
 | [305](bug-305-export-and-file-under-one-url.md) | One URL with an export of a moved dataset and its source is sorted twice | fixed |
+| [306](bug-306-merge-forgets-dropped-records.md) | A source of a merge of deduplicated outputs is skipped | fixed |
 | [307](bug-307-source-of-an-input-output-arrives-late.md) | A dataset sorts a file that an output in its input already held | fixed |
 | [340](bug-340-discarded-file-is-rewritten.md) | A file that an expiry gave up is ignored after it is rewritten | fixed |
 | [341](bug-341-lost-entry-without-output.md) | The loss of the newest log entries is silent if they published nothing | fixed |

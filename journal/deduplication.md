@@ -37,8 +37,9 @@ except identical records in different 16 MiB extents. That the right ones remain
 
 **Manifest version 6.** An earlier release would take the output for all records of its source files. Releases 1.2 and 1.3
 refuse it. For the same reason a dataset adopts no such output, and a merge refuses `--duplicate-files skip` unless it
-has the output's options. A merge without options is the union of its inputs, and no longer records that they had
-dropped any.
+has the output's options. A merge without options is the union of its inputs. A model tester lost records through one,
+since it inherits their sources but not their options. So both refusals also apply to any output whose sources have
+more records than it accounts for. Records of unknown sources in the same output can hide that difference.
 
 **A reader selects first, and then drops.** `--to ID,TIME --keep last` is then the latest record before that time.
 Retracted records are gone before the filter, and shards never divide a first field. `--since` is refused: a change

@@ -69,6 +69,23 @@ Result<output::OutputSources> read_output_sources(const ListedOutput& output) {
   return sources;
 }
 
+// --duplicate-files skip leaves out an output's source files, so the output must account for all
+// their records. It does not if an output in its own input had dropped duplicates.
+void refuse_inherited_drops(const ListedOutput& output, const output::OutputSources& sources,
+                            RefusalList& refusals) {
+  const proto::RecordFormat format = output::make_record_format(output.manifest);
+  uint64_t source_count = 0;
+  for (const proto::SourceFile& file : sources.files) {
+    source_count += proto::count_file_records(file, format);
+  }
+  const uint64_t count = output.manifest.record_count + output.manifest.get_dropped().record_count;
+  if (source_count <= count) return;
+  refusals.add_refusal(output.url,
+                       "an earlier job has dropped record_count={} of its source files, which "
+                       "--duplicate-files skip would lose; omit that option and those files",
+                       source_count - count);
+}
+
 // A month may have more sources than an input list can hold. They are needed only for a comparison.
 bool can_refer_to_sources(const proto::JobRequest& request, const InputSelection& selection) {
   const bool keeps_duplicates = request.input_options().duplicate_files() == proto::DUPLICATES_KEEP;
@@ -103,6 +120,9 @@ Result<std::vector<output::OutputSources>> read_all_sources(const proto::JobRequ
     }
     for (const proto::SourceFile& file : sources->files) {
       RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+    }
+    if (request.input_options().duplicate_files() == proto::DUPLICATES_SKIP) {
+      refuse_inherited_drops(output, *sources, selection.refusals);
     }
     all_sources.push_back(*std::move(sources));
   }

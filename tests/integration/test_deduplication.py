@@ -149,6 +149,14 @@ def test_sources_of_an_output_are_skipped_only_under_its_options(cluster, storag
         cluster, merge.replace(sorted_records=sample.deduplicate_records(RULES["last"])),
         first.sorted_records + later.records)
 
+    # A merge has the sources of its input, but neither its options nor its dropped records.
+    cluster.run_job(make_plain_job(storage, sample, inputs=("first",), output="plain"))
+    for source in ("plain", "output"):
+        job = make_merge(*sample.get_rule_options(RULES["last"]) * (source == "output")).replace(
+            inputs=(source, "input"), output="refused")
+        error = cluster.run_job(job, expected_status=INVALID_STATUS)["error"]
+        assert "an earlier job has dropped record_count=" in error["message"]
+
 
 @pytest.mark.parametrize("record_size", [1, 65536])
 @pytest.mark.parametrize("options", [("--unique", "0:1", "--keep", "last"),
