@@ -6,12 +6,15 @@ import decimal
 import json
 import math
 import random
+import struct
 from typing import Any
 
 import numpy as np
 
 NULL_RANK = -1
-FIXED_TYPES = ("bytes", "bytes", "uint-be", "uint-le", "int-be", "int-le")
+FIXED_SIZES = {"bytes": (1, 3, 8, 10, 20, 40), "packed": (1, 3, 8, 19), "zoned": (1, 5, 8, 38),
+               "float-be": (4, 8), "float-le": (4, 8),
+               **dict.fromkeys(("uint-be", "uint-le", "int-be", "int-le"), (1, 2, 4, 8))}
 TEXT_TYPES = ("text", "text", "int", "decimal", "float", "timestamp", "date")
 SPECIAL_FLOATS = (0.0, -0.0, math.inf, -math.inf, math.nan, -math.nan, 5e-324, -5e-324, 1.0, -1.0)
 
@@ -32,19 +35,35 @@ def compute_ranks(values: list[Any]) -> np.ndarray:
     return np.array([ranks.get(value, NULL_RANK) for value in values], np.int64)
 
 
-def get_float_order(value: float) -> tuple[bool, float]:
-    return math.isnan(value), 0.0 if math.isnan(value) else value
-
-
 def draw_integer(generator: random.Random, minimum: int, maximum: int) -> int:
     scale = 2 ** generator.randint(1, maximum.bit_length())
     return min(max(generator.randint(-scale if minimum else 0, scale), minimum), maximum)
 
 
 def draw_float(generator: random.Random, max_exponent: int) -> float:
-    if generator.random() < 0.1:
+    if generator.random() < 0.2:
         return generator.choice(SPECIAL_FLOATS)
     return generator.uniform(-1, 1) * 10.0 ** generator.randint(-max_exponent, max_exponent)
+
+
+def draw_decimal_value(generator: random.Random, type_name: str,
+                       size_bytes: int) -> tuple[bytes, str, int]:
+    digit_count = 2 * size_bytes - 1 if type_name == "packed" else size_bytes
+    magnitude, sign = draw_integer(generator, 0, 10**digit_count - 1), generator.choice("abcdef")
+    digits = f"{magnitude:0{digit_count}}"
+    nibbles = (digits + sign if type_name == "packed"
+               else "".join(f"f{digit}" for digit in digits[:-1]) + sign + digits[-1])
+    number = -magnitude if sign in "bd" else magnitude
+    return bytes.fromhex(nibbles), str(number), number
+
+
+def draw_float_value(generator: random.Random, type_name: str,
+                     size_bytes: int) -> tuple[bytes, str, tuple[bool, float]]:
+    layout = (">" if type_name.endswith("be") else "<") + ("f" if size_bytes == 4 else "d")
+    encoding = generator.choice((generator.randbytes(size_bytes),
+                                 struct.pack(layout, draw_float(generator, 30))))
+    [value] = struct.unpack(layout, encoding)
+    return encoding, repr(value), (math.isnan(value), 0.0 if math.isnan(value) else value)
 
 
 def draw_fixed_value(generator: random.Random, type_name: str,
@@ -54,6 +73,10 @@ def draw_fixed_value(generator: random.Random, type_name: str,
         suffix = generator.randbytes(generator.randint(1, min(size_bytes, 6)))
         value = suffix.rjust(size_bytes, b"Z")
         return value, f"0x{value.hex()}", value
+    if type_name in ("packed", "zoned"):
+        return draw_decimal_value(generator, type_name, size_bytes)
+    if type_name.startswith("float"):
+        return draw_float_value(generator, type_name, size_bytes)
     is_signed = type_name.startswith("int")
     limit = 2 ** (8 * size_bytes - is_signed)
     number = draw_integer(generator, -limit * is_signed, limit - 1)
@@ -62,8 +85,8 @@ def draw_fixed_value(generator: random.Random, type_name: str,
 
 
 def draw_fixed_column(generator: random.Random, name: str, value_count: int) -> Column:
-    type_name = generator.choice(FIXED_TYPES)
-    size_bytes = generator.choice((1, 3, 8, 10, 20, 40) if type_name == "bytes" else (1, 2, 4, 8))
+    type_name = generator.choice(("bytes", "bytes", *FIXED_SIZES))
+    size_bytes = generator.choice(FIXED_SIZES[type_name])
     encodings, literals, values = map(list, zip(*(
         draw_fixed_value(generator, type_name, size_bytes) for _ in range(value_count))))
     return Column(name, type_name, encodings, literals, compute_ranks(values))
