@@ -46,6 +46,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [run-sort](run-sort.md): sorting keys with long common prefixes.
 - [merge](merge.md): merging thousands of slices.
 - [vector-sort](vector-sort.md): sort, merge and record hashes with AVX2 and AVX-512.
+- [cpu-time](cpu-time.md): the last CPU time of the main job, what failed, and each stage beside its limit.
 - [read-back](read-back.md): hashing the stored bytes, and reading beside the last reduces.
 - [reduce-cost](reduce-cost.md): 16,000 slices, zstd's parameters, and the cost of a slice.
 - [reduce-on-vms](reduce-on-vms.md): a profile of the reduce phase on VMs, and cheaper slices.
