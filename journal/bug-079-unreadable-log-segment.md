@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: A coordinator that is killed while MinIO stalls on a lost host can leave an unreadable log segment, which blocks all jobs with `SlowDownRead`. Bring that host back, or start with an empty `--state`.
+Known issue: A coordinator that is killed while MinIO stalls on a lost host can leave an unreadable log segment, which blocks all jobs until that host returns or `--state` is emptied.
+
+In detail: a coordinator that is killed while MinIO stalls on a lost host can leave an unreadable log segment, which blocks all jobs with `SlowDownRead`. Bring that host back, or start with an empty `--state`.
 
 First recorded in [fault-costs.md](fault-costs.md) and [audit-of-environments.md](audit-of-environments.md), and listed as open by the model tester "known", on 2b3457f.
 

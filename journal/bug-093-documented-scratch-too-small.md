@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: With compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name. Provide room for one more run on each disk, which is at most 1.33 times the input in all.
+Known issue: With compressed input, a lost worker or a corrected prepared file, a job can end in `scratch_exhausted` unless each disk has room for one more run, which is at most 1.33 times the input in all.
+
+In detail: with compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name. Provide room for one more run on each disk, which is at most 1.33 times the input in all.
 
 Found by the model tester "datapath" (find 2), on 2b3457f.
 

@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: On S3, or if the coordinator restarts at that moment, a job that is continued with another `--compression` or a corrected file keeps its old range files until it ends, so an output that fits can fail with `output_unwritable`. `cancel` the job, and repeat the command.
+Known issue: On S3 or after a coordinator restart, a job that is continued with another `--compression` or a corrected file can keep its old ranges and fill the output storage, until you `cancel` it and repeat the command.
+
+In detail: on S3, or if the coordinator restarts at that moment, a job that is continued with another `--compression` or a corrected file keeps its old range files until it ends, so an output that fits can fail with `output_unwritable`. `cancel` the job, and repeat the command.
 
 Found by the model tester "coordinator" (find 12), on 2b3457f.
 

@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: An interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory. It then still leaves new files late. Repeat it with the original `--memory` to keep them.
+Known issue: An interrupted `sort` that is repeated with a much lower `--memory` can write its finished ranges again, and still leaves new files late.
+
+In detail: an interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory. It then still leaves new files late. Repeat it with the original `--memory` to keep them.
 
 First recorded in [manual.md](manual.md), and listed as open by the model tester "known", on 2b3457f.
 

@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: A slowdown of all workers can still rerun a few maps: if it shows on one worker or one rerun first, or if a large write backlog delays a rebalancing query for 30 s. A slow verdict can come early or among mostly slow disks, and backups of underestimated compressed files on a faulty host can exceed the 5% budget. Runs that have moved once stay on a holder that turns slow later; drain that worker. The output is correct.
+Known issue: A general slowdown or a faulty host can rerun maps beyond the 5% budget, and runs that have moved once stay on a worker that turns slow until you drain it.
+
+In detail: a slowdown of all workers can still rerun a few maps: if it shows on one worker or one rerun first, or if a large write backlog delays a rebalancing query for 30 s. A slow verdict can come early or among mostly slow disks, and backups of underestimated compressed files on a faulty host can exceed the 5% budget. Runs that have moved once stay on a holder that turns slow later; drain that worker. The output is correct.
 
 Found by the model tester that reviewed the fault tests, on 2b3457f, with the simulator.
 

@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: If nearly all workers are slow, and the fast one has finished no map since then or since a takeover, the map of a large compressed file can stay on a slow worker. The output is correct but late; drain the slow workers.
+Known issue: If nearly all workers are slow, the map of a large compressed file can stay on one of them until you drain it.
+
+In detail: if nearly all workers are slow, and the fast one has finished no map since then or since a takeover, the map of a large compressed file can stay on a slow worker. The output is correct but late; drain the slow workers.
 
 Found by the model tester that reviewed the fault tests, on 2b3457f, with the simulator.
 

@@ -2,7 +2,9 @@
 
 State: partly fixed
 
-Known issue: With `--state` on MinIO, a log PUT that arrives only in part delays the standby's takeover to about 30 s. That takes a network cut between its packets, or a pause during a segment that exceeds the socket's buffer or one TLS record. Nothing is lost, and clients need a `--connect-timeout` above that.
+Known issue: With `--state` on MinIO, a log write that is cut off midway delays a takeover to about 30 s, so clients need a longer `--connect-timeout`.
+
+In detail: with `--state` on MinIO, a log PUT that arrives only in part delays the standby's takeover to about 30 s. That takes a network cut between its packets, or a pause during a segment that exceeds the socket's buffer or one TLS record. Nothing is lost, and clients need a `--connect-timeout` above that.
 
 Found by the model tester "mounts" (find 10), on ac3678a. 2b3457f has it too.
 

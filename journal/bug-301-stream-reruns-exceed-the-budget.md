@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: Under many faults at once, optional repeated work on compressed input can exceed the 5% budget slightly. The output is correct.
+Known issue: Under many faults at once, repeated work on compressed input can slightly exceed the 5% budget.
 
 Found by the simulator: `simulator --streams --seed 63001205`, built with g++.
 

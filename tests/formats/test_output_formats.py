@@ -11,7 +11,8 @@ import rangesort
 from support.cluster import REPOSITORY
 from support.format_sample import MOUNT_POINT
 from support.output_sample import (BAD_CSV_RECORD, CHECKPOINT_VERSION, DEDUPLICATED_OUTPUTS,
-                                   TAGGED_FILES, TEXT_OUTPUTS, Sample, make_csv_records, sort_files)
+                                   NUMBER_RECORDS, TAGGED_FILES, TEXT_OUTPUTS, Sample,
+                                   make_csv_records, sort_files)
 from support.week_sample import mount_directory
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "outputs-2.0"
@@ -57,6 +58,12 @@ def test_text_output_is_searched_by_its_stored_keys(sample, name, key, index):
 def test_deduplicated_output_is_read_and_agrees_with_its_input(cluster, sample, name):
     assert sample.read_output(name) == DEDUPLICATED_OUTPUTS[name][1]
     cluster.run_command("verify", MOUNT_POINT / name, "--input", MOUNT_POINT / "duplicates")
+
+
+def test_output_with_float_and_decimal_keys_is_read_searched_and_verified(cluster, sample):
+    assert sample.read_output("numbers") == b"".join(NUMBER_RECORDS)
+    assert sample.read_output("numbers", "--key", "2.5,3,-40") == NUMBER_RECORDS[1]
+    cluster.run_command("verify", MOUNT_POINT / "numbers", "--input", MOUNT_POINT / "numbers.dat")
 
 
 def test_rejected_record_is_kept():

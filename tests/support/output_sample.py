@@ -7,6 +7,7 @@ The dataset `sorted` has a checkpoint, source columns, retractions, tags and a m
 """
 
 import shutil
+import struct
 import sys
 import tempfile
 from pathlib import Path
@@ -43,6 +44,10 @@ TEXT_OUTPUTS = {
     "lines": (("--compression", "zstd"), b"",
               [b"\n", b"A\n", b"a" * 600_000 + b"\n", b"b\n", b"\xff\n"]),
 }
+NUMBER_KEY = "weight=0:4:float-be:desc,price=4:2:packed,count=6:2:zoned"
+# In key order. Their rows are (2.5, -12, 7), (2.5, 3, -40), (2.5, 3, 5) and (-1, 0, 0).
+NUMBER_RECORDS = [struct.pack(">f", weight) + bytes.fromhex(decimals) for weight, decimals in (
+    (2.5, "012d f0c7"), (2.5, "003c f4d0"), (2.5, "003f f0f5"), (-1, "000c f0c0"))]
 
 
 def make_fixed_records(name):
@@ -121,6 +126,12 @@ def create_deduplicated_outputs(sample):
                                "--output", MOUNT_POINT / name, *options)
 
 
+def create_number_output(sample):
+    sample.storage.write_file("numbers.dat", b"".join(reversed(NUMBER_RECORDS)))
+    sample.run_job_command("submit", "--input", MOUNT_POINT / "numbers.dat", "--record-size", 8,
+                           "--key", NUMBER_KEY, "--ranges", 2, "--output", MOUNT_POINT / "numbers")
+
+
 def create_csv_dataset(sample):
     for name in "ab":
         sample.deliver_file(f"csv-scans/day-1/{name}.csv", name)
@@ -185,7 +196,7 @@ if __name__ == "__main__":
             mount_directory(sample_cluster, sample_directory)
             sample_cluster.state_url = sample_cluster.directory / "state"
             sample_cluster.start(1)
-            for create in (create_text_outputs, create_deduplicated_outputs, create_csv_dataset,
-                           create_fixed_dataset):
+            for create in (create_text_outputs, create_deduplicated_outputs, create_number_output,
+                           create_csv_dataset, create_fixed_dataset):
                 create(Sample(sample_cluster, sample_directory))
         shutil.copytree(sample_directory, sys.argv[1])
