@@ -199,3 +199,21 @@ def test_malformed_decimal_is_an_error(cluster, storage, type_name, valid, inval
 def test_invalid_length_is_refused(cluster, storage, field, message):
     job = TextJob(storage, [], options=("--key", field))
     assert message in cluster.run_command("sort", *job.get_options(), expected_status=2).stderr
+
+
+def test_dataset_reads_and_exports_by_value(cluster, storage):
+    table = Table(random.Random(1), [FixedField("packed", length=5),
+                                     FixedField("float-le", True, length=8)], 6000)
+    url = storage.get_url("sorted")
+    cluster.start(2)
+    for index in range(3):
+        storage.write_file(f"scans/day-{index // 2}/{index}.dat",
+                           b"".join(table.records[index * 2000:][:2000]))
+        cluster.run_command("dataset", "sync", *cluster.get_coordinator_option(), "--input",
+                            storage.get_url("scans/{partition}"), "--output", url, *table.options)
+    cluster.run_command("dataset", "export", url, *cluster.get_coordinator_option(), "--output",
+                        storage.get_url("month"), "--ranges", 4)
+    for read_url in (url, storage.get_url("month")):
+        check_content(cluster.run_command("read", read_url, "--duplicate-files", "keep").stdout,
+                      [record for record, _ in table.sorted_pairs])
+        cluster.run_command("verify", read_url)
