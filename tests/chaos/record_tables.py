@@ -12,6 +12,7 @@ EXTENSIONS = {"fixed": "dat", "csv": "csv", "tsv": "tsv", "jsonl": "jsonl", "lin
 DELIMITERS = {"fixed": b"", "csv": b",", "tsv": b"\t", "jsonl": b",", "lines": b" "}
 COLUMN_COUNT = 3
 MAX_NOTE_BYTES = 300_000
+PAYLOAD_BLOCK_COUNT = 5
 
 
 @dataclasses.dataclass(frozen=True)
@@ -199,7 +200,10 @@ class Schema:
         return DELIMITERS[self.format].join(fields) + self._terminator
 
     def _draw_notes(self, record_count: int) -> list[bytes]:
-        """In text, their sizes have a heavy tail. In CSV and TSV they have quoted line feeds."""
+        """In text, their sizes have a heavy tail. In CSV and TSV they have quoted line feeds.
+
+        At fixed width, their kind changes now and then, so that runs need different encodings.
+        """
         words = [b"depot", b"scan", b"in_transit", *[b"\n1,2,3,4,"] * bool(self.header)]
         text = b"".join(self._generator.choices(words, k=MAX_NOTE_BYTES // 4 + 1000))
         sizes = np.full(record_count, self._note_bytes)
@@ -207,4 +211,8 @@ class Schema:
             factors = self._arrays.pareto(1.3, record_count) / 3
             sizes = np.minimum(sizes * factors, MAX_NOTE_BYTES).astype(int)
         offsets = self._arrays.integers(4000, size=record_count)
+        if self.is_fixed:
+            text = text[:5000] + self._generator.randbytes(5000) + bytes(5000)
+            kinds = self._arrays.integers(3, size=PAYLOAD_BLOCK_COUNT)
+            offsets += 5000 * kinds[np.arange(record_count) * PAYLOAD_BLOCK_COUNT // record_count]
         return [text[start:start + size] for start, size in zip(offsets.tolist(), sizes.tolist())]
