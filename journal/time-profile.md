@@ -213,3 +213,7 @@ What stands in the way:
 3. **A lost store server** costs more than a quarter of the workers. Every reducer needs the few reruns whose input is on the stalled erasure set.
 
 On 32 idle cores, commit e79f9284 against 1.3, three alternating runs: 5.11, 4.86 and 5.00 s against 12.43, 12.12 and 10.95 s with a kill, which is 0.41; 4.80 s without it; 5.45 against 10.02 CPU s/GB, which is 0.54. Both ratios are as before. The new features' costs and the faster sort seem to cancel; they were not measured apart on that machine.
+
+## The released code
+
+Question for a cluster of 128 hosts. Stalled reads now keep being hedged, and a rerun sends no HEAD request. On one machine that cut the time after the loss of a store server from 70 to 54 s. There the store has a single erasure set, which every request needs. With many sets and 1,000 workers, does a lost host still cost 65 s, and which requests wait? No smaller cluster has that many workers at their full memory.
