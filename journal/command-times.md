@@ -37,4 +37,4 @@ The framing test also got an AVX2 loop, and the check of JSON token sizes search
 | Also eight interleaved histograms: rejected, too little for its code | 66 | 0 more in the small corpus |
 | Also the column rate from 21 records: rejected | 41 | 573 |
 
-What remains is serial work of the coordinator. Each file has a sketch since 1.3, so `_inputs.json` has 89 MB instead of 42, and the coordinator packs the digests twice, compares them and writes them. The comparison could run beside the seal's listing, but the two were separated to bound memory.
+What remains is serial work of the coordinator. Each file now has a sketch, so `_inputs.json` has 89 MB instead of 42, and the coordinator packs the digests twice, compares them and writes them. The comparison could run beside the seal's listing, but their peak memory would then add up.
