@@ -68,6 +68,11 @@ TEST(SnapshotTest, RefusesTheLastChangeOfEachConflict) {
   const std::string withdrawal = format_claim("r", 0, format_retraction("a", 0));
   const std::string expiry = "{expire: 'a'}";
   const std::string abort = "{abort: 'r'}";
+  const std::string compaction = format_begin("c", "is_compaction: true superseded_paths: 'a'");
+  const std::string rebuild_commit = format_commit("r", 10);
+  const std::string release = "{vacuum {partition: 'a' released_paths: 'a'}}";
+  const std::string tag = "{tag {name: 't' version: 4}}";
+  const std::string source_column = "source_column {spans {table_id: 'r' row_count: 2}}";
   const auto format_renewal = [](const char* job_id, int record_count) {
     return fmt::format("{{renew {{transaction_id: 'r' job_id: '{}' {}}}}}", job_id,
                        format_totals(record_count));
@@ -123,6 +128,24 @@ TEST(SnapshotTest, RefusesTheLastChangeOfEachConflict) {
       {{"{discard {partition: 'a' table_id: 't'}}"}, "has not expired"},
       {{"{move {partition: 'a' table {table_id: 't' row_count: 1}}}"}, "only aliases"},
       {{begin, "{move {partition: 'a'}}"}, "has the open transaction"},
+      {{compaction, format_begin("d", "is_compaction: true superseded_paths: 'a1'")},
+       "has an open compaction"},
+      {{format_begin("c", "is_compaction: true")}, "superseded_paths is empty"},
+      {{compaction, format_claim("c", 0), rebuild,
+        fmt::format("{{renew {{transaction_id: 'c' job_id: 'j' {}}}}}", format_totals(10))},
+       "has taken an output"},
+      {{compaction, rebuild, format_claim("r", 0), rebuild_commit, release},
+       "an open compaction reads"},
+      {{begin, format_claim("r", 5, "source_column {checksum: 1}"), format_commit("r", 5)},
+       "but its claim has source_checksum"},
+      {{begin, format_claim("r", 5, source_column), format_commit("r", 5),
+        format_begin("s", "", "b"), format_claim("s", 0, format_retraction("r", 0)),
+        format_begin("t", "superseded_paths: 'r'")},
+       "retracts a source of partition=a"},
+      {{tag, rebuild, format_claim("r", 0), rebuild_commit, release}, "is in a tagged version"},
+      {{rebuild, format_claim("r", 0), rebuild_commit, release, tag}, "cannot be tagged"},
+      {{"{tag {name: 't' version: 5}}"}, "no earlier one"},
+      {{tag, "{untag: 't'}", "{untag: 't'}"}, "does not exist"},
       {{""}, "has no changes"},
       {{"{}"}, "unknown kind"},
   };
