@@ -139,8 +139,13 @@ class Month(contextlib.ExitStack):
         upload.mkdir(exist_ok=True)
         for path in change.paths:
             name = ("resent-" if change.kind == "resent" else "") + Path(path).name
-            os.link(self._staging_directory / (
-                get_correction_path(path) if change.kind == "corrected" else path), upload / name)
+            staged_path = self._staging_directory / (
+                get_correction_path(path) if change.kind == "corrected" else path)
+            if change.kind == "resent":
+                # A link would give the original a new version, and that a commit of its own.
+                shutil.copyfile(staged_path, upload / name)
+            else:
+                os.link(staged_path, upload / name)
             if change.kind != "night":
                 (upload / name).rename(target / name)
         if change.kind == "night":
