@@ -39,6 +39,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [change-feed](change-feed.md): the change feed, tags, key lists and seeks in `open_table`.
 - [nights-on-the-status-page](nights-on-the-status-page.md): the faults of the status page that an operator found.
 - [month-benchmark](month-benchmark.md): the fixed costs of a sync, `--watch`, and the time to a late file in a month of 1.36 PB.
+- [month-profile](month-profile.md): the CPU time of a month and of a merge by process, and what the cost model assumes for both.
 - [dataset-job-cleanup](dataset-job-cleanup.md): the cleanup of a dataset's job.
 
 ## Sorting on one worker

@@ -33,7 +33,7 @@ One run of each, on an idle machine with 32 cores, on tmpfs, with 32 workers. 37
 | Seconds of the export | 6.9 | 6.7 |
 | **CPU s for each delivered GB** | **11.4** | **12.8** |
 
-The goal of 5 s is met. **The goal of 9 CPU s/GB is missed.** The small month hid why, since it had almost only fixed costs. The run was not profiled. Separate measurements on a busy machine give 0.2 CPU s in the workers for a late file of 20 MB, which becomes 18 ranges, and 0.16 s in its command. That is about 90 of the 424 s. At about 5 CPU s/GB for a sort, and 0.6 of that for a merge ([external-runs](external-runs.md)), the nights and the export take about 270 s, of a budget of 334.
+The goal of 5 s is met. **The goal of 9 CPU s/GB is missed.** The small month hid why, since it had almost only fixed costs. [month-profile](month-profile.md) has its later profile. Separate measurements on a busy machine give 0.2 CPU s in the workers for a late file of 20 MB, which becomes 18 ranges, and 0.16 s in its command. That is about 90 of the 424 s. At about 5 CPU s/GB for a sort, and 0.6 of that for a merge ([external-runs](external-runs.md)), the nights and the export take about 270 s, of a budget of 334.
 
 What stands in the way, by size: the export decodes and encodes every record again; a late file is decompressed twice, by the command that looks for a copy and by its map; a small job has a range for each of many workers; and 32 idle workers take 2% of a core.
 
