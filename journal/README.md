@@ -385,6 +385,8 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [305](bug-305-export-and-file-under-one-url.md) | One URL with an export of a moved dataset and its source is sorted twice | fixed |
 | [306](bug-306-merge-forgets-dropped-records.md) | A source of a merge of deduplicated outputs is skipped | fixed |
 | [307](bug-307-source-of-an-input-output-arrives-late.md) | A dataset sorts a file that an output in its input already held | fixed |
+| [308](bug-308-stored-runs-exceed-worker-memory.md) | A holder of stored text runs exceeds its memory | open |
+| [309](bug-309-no-spreading-after-a-takeover.md) | Runs are not spread after a takeover | open |
 | [340](bug-340-discarded-file-is-rewritten.md) | A file that an expiry gave up is ignored after it is rewritten | fixed |
 | [341](bug-341-lost-entry-without-output.md) | The loss of the newest log entries is silent if they published nothing | fixed |
 | [350](bug-350-checksum-file-beside-a-glob.md) | A checksum file of another name beside a glob is not applied | fixed |

@@ -10,7 +10,7 @@ from typing import Any
 
 from chaos.fault_injector import FaultInjector
 from chaos.history import History
-from support.cluster import Cluster
+from support.cluster import Cluster, Worker
 from support.s3_proxy import Request, S3Proxy, make_error_action
 
 RUN_STORAGE_PATH = "runs"
@@ -45,6 +45,7 @@ class ElasticFaultInjector(FaultInjector):
         super().__init__(cluster, history, generator)
         self.worker_options: list[Any] = ["--drain-on-sigterm", "3s"]
         self.worker_rules: list[str] = []  # For the workers that start from now on.
+        self._workers_with_rules: list[tuple[Worker, int]] = []
         self.has_host_names = generator.random() < 0.6
         self._s3_proxy = None
         if endpoint := cluster.storage.environment.get("AWS_ENDPOINT_URL"):
@@ -57,6 +58,18 @@ class ElasticFaultInjector(FaultInjector):
         return [*super().list_faults(), *3 * [
             self.add_workers, self.drain_worker, self.preempt_workers, self.pause_workers,
             self.damage_stored_run, self.fail_storage_requests]]
+
+    def clear_worker_rules(self) -> None:
+        """The running workers keep those rules until they restart."""
+        self.worker_rules = []
+        self._workers_with_rules = [(worker, worker.pid) for worker in self._cluster.workers]
+
+    def inject_faults(self, *arguments: Any) -> None:
+        """Also restarts the workers that still have cleared rules, which ends those faults."""
+        super().inject_faults(*arguments)
+        for worker, process_id in self._workers_with_rules:
+            if worker.pid == process_id:
+                self._kill_process(worker)
 
     def add_workers(self) -> list[str]:
         count = len(self._cluster.workers)

@@ -127,7 +127,7 @@ class GrowthWorkload(JobWorkload):
         self._options = [*self.draw_output_options()[:2], "--ranges", 150]
         with ThreadPoolExecutor(1) as executor:
             injector.supervise_until_done(executor.submit(self._start_reduces))
-        injector.worker_rules = []
+        injector.clear_worker_rules()
         while injector.add_workers():
             pass
         with ThreadPoolExecutor(1) as executor:
