@@ -4,18 +4,17 @@ A model that wrote none of the product's code ran these, on one machine. [tests-
 
 ## The testers' scripts
 
-The 161 scripts of bugs 1 to 121 ran on aae19baf, built with clang. [release-1.3.md](release-1.3.md) has their results on 1.3.
+The 161 scripts of bugs 1 to 121 ran on aae19baf, built with clang, and again on the released source (d9d6b491), built with g++. The table is of the second run. [release-1.3.md](release-1.3.md) has their results on 1.3.
 
 | Scripts | Result | Bugs |
 |---|---|---|
-| 125 | Pass unchanged | |
+| 126 | Pass unchanged | |
 | 17 | Did not pass on 1.3 either. Those of 40, 50, 51 and 53 show a stated requirement, except one that cannot set its race up. | 6, 15, 17, 39, 40, 42, 50, 51, 53, 83, 87 |
 | 12 | Use `--exclude-sorted`, which is removed | 11, 18, 28, 32, 33, 48, 62, 70, 84, 88, 107, 110 |
 | 5 | Need another behaviour that the changelog removes: a shard without a version, a merge's late files, a drain that drops runs, the warning for a deleted file, a hidden description. An adapted copy of the last passes. | 4, 44, 82, 83, 104 |
 | 1 | Its set-up waits for three failed maps, which now come only after the other map has ended. It passes if it waits for one. | 101 |
-| 1 | Passes with g++, but not with clang; see below | 72 |
 
-The script of bug 72 sorts into 20,000 ranges with a key of 256 bytes, and allows 48 MiB. The peak was 40.5 to 41.8 MiB on 1.3 (4 runs), 42.3 to 46.8 MiB with g++ (4 runs), and 44.8 to 49.5 MiB with clang (5 runs). Anonymous memory has grown by about 4.5 MiB, and the mapped program by 1 MiB, or 3 with clang.
+The only difference of the first run was the script of bug 72. It sorts into 20,000 ranges with a key of 256 bytes, and allows 48 MiB. The peak was 40.5 to 41.8 MiB on 1.3 (4 runs), 42.3 to 46.8 MiB with g++ (4 runs), and 44.8 to 49.5 MiB with clang (5 runs). Anonymous memory had grown by about 4.5 MiB, and the mapped program by 1 MiB, or 3 with clang. After [the fix](bug-072-worker-exceeds-memory.md), the second run measured 35.5 MiB.
 
 ## Bugs 80, 155 and 204
 
@@ -29,7 +28,7 @@ Their tests pass, and each was tried again without them.
 
 ## Upgrades
 
-For each of 1.0 to 1.3, that release's cluster and nightly script sorted two nights and a standalone output, on POSIX. Release 2.0 then took over the cluster's directory. It ran the commands of the four manuals before and after the adoption: status, reads by key, range, shard and from Python, verifications, merges, a preparation, a late file and a drain. All 44 steps had the expected exit status for each release, and the reads were byte-identical.
+For each of 1.0 to 1.3, that release's cluster and nightly script sorted two nights and a standalone output, on POSIX. Release 2.0 then took over the cluster's directory. It ran the commands of the four manuals before and after the adoption: status, reads by key, range, shard and from Python, verifications, merges, a preparation, a late file and a drain. All 44 steps had the expected exit status for each release, and the reads were byte-identical, also on the released source.
 
 Only `--exclude-sorted` and an unpinned shard of an adopted night were refused, and both have an upgrade step. Of all options and variables in those manuals, only the seven options that the changelog names are gone.
 
@@ -37,7 +36,7 @@ The samples of 2.0 are `tests/formats/version-5*` and `outputs-2.0`. The sample 
 
 ## Packages
 
-On a clean clone, `./run.sh` and the README's commands for one machine pass. The unpacked Debian package sorted and verified a night outside the checkout. The Python package read it, installed from the package's archive and from a local git URL. PyPI was not reachable, so both used `--no-index --no-build-isolation`, without the extra `arrow`.
+On a clean clone of the released source, `./run.sh` and the README's commands for one machine pass. The unpacked Debian package sorted and verified a night outside the checkout. The Python package read it, installed from the package's archive and from a local git URL. PyPI was not reachable, so both used `--no-index --no-build-isolation`, without the extra `arrow`.
 
 ## Structure
 
