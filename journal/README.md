@@ -130,6 +130,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [time-profile](time-profile.md): where the time of the main job goes, beside its limit.
 - [release-2.0](release-2.0.md): the testers' scripts, upgrades from each release, and the packages.
 - [tests-of-release-2.0](tests-of-release-2.0.md): what independent testers ran and found.
+- [promises-2.0](promises-2.0.md): each promise of release 2.0, checked on its final commit.
 - [simulator](simulator.md): the real coordinator under modelled load.
 - [seeded-months](seeded-months.md): the oracle of the seeded months.
 - [budget-seeds](budget-seeds.md): simulator seeds that repeated too much work, and their causes.
