@@ -43,3 +43,9 @@ On a clean clone of the released source, `./run.sh` and the README's commands fo
 - `src/input` depends on no dataset code, but holds more than listing and reading: `duplicate_files`, `held_files`, `renamed_files`, `earlier_outputs` and `late_outputs` apply the provenance rules of standalone outputs.
 - Job identity is one table, with a test for unclassified fields. It is in `job_identity.cc`, beside `job_admission.cc`, which still compares the files themselves.
 - 33 test files of one bug each were merged into the files of their promises. About a dozen more remain, because their fixtures or markers differ from those of that file.
+
+## Simulator and planted bugs
+
+The released source, built with g++, ran the unused seeds 770000001 to 770020000 twice. With `--preemptions`, which has churn, rack losses and run storage, none failed. In the default mode two failed, 770008258 and 770013294, and both fail on 09429b22 too. Each exceeds the budget for optional work by about 1 MB, or a quarter. They were not traced, and resemble [bug 118](bug-118-needless-slow-verdicts.md). No seed had a wrong output.
+
+`tests/planted_bugs/run.sh` detected all its patches on 69ab7df2, which precedes the last changes of `src`. It then stopped at a rule of the dataset log that no unit test needed. Nine such rules had come with compactions, tags and source columns. `SnapshotTest` has their cases now, and fails without any one of the 32 rules. That was checked with one build in which a variable selects the removed rule.

@@ -217,3 +217,16 @@ On 32 idle cores, commit e79f9284 against 1.3, three alternating runs: 5.11, 4.8
 ## The released code
 
 Question for a cluster of 128 hosts. Stalled reads now keep being hedged, and a rerun sends no HEAD request. On one machine that cut the time after the loss of a store server from 70 to 54 s. There the store has a single erasure set, which every request needs. With many sets and 1,000 workers, does a lost host still cost 65 s, and which requests wait? No smaller cluster has that many workers at their full memory.
+
+This fourth cluster had GET 116, exchange 131 and PUT 85 MB/s, but was much slower under load than the third: the same build, 09429b22, took 20 to 23 CPU s/GB on all hosts instead of 16. The first jobs of the final code looked like a regression, so the plan of three lost hosts was dropped, and the two builds were alternated instead. Every output was verified. An asterisk marks a job with a cold store cache.
+
+| Build | Fault at 70% | Wall s, in order | Map phase s | Workers' CPU s/GB |
+|---|---|---|---|---|
+| d9d6b491 | A worker killed | 71.7\*, 61.2 | 29.4, 20.6 | |
+| d9d6b491 | A host lost with its store server | 96.3 | 27.7 | 6.6 |
+| 09429b22, alternating | A worker killed | 94.3\*, 62.6 | 35.3, 21.7 | 7.0, 6.6 |
+| d9d6b491, alternating | A worker killed | 71.7, 67.6 | 20.6, 28.4 | 6.8, 6.6 |
+
+So most of the difference from 45 s is the cluster's. Two pairs with this spread cannot exclude a change of 10% in either direction. The cluster was given back after them.
+
+The lost host cost about 28 s more than a killed worker, against 65 s before. These are single runs on different clusters. One PUT of the state log waited 26 s, and 46 read-backs waited 10 s for their backups. Both fit MinIO's own timeouts.
