@@ -18,6 +18,31 @@ An idle KVM guest with 32 AMD EPYC cores and 128 GiB. Cells are the median of th
 | `telemetry-files` | 23.0, 23.2 | 19.2, 19.0 | 12.5, 6.7 |
 | `message-files` | 33.0, 30.0 | 13.0, 12.3 | 8.3, 6.7 |
 
+## Beside Spark and DuckDB
+
+`bench/main_job_peers.py`, on the final code: 20 GB of depot files, gzip to zstd, in tmpfs, with 32 cores and 8 GiB of sort memory. It differs from the main job in three ways: no store, no fault, and records that are lines of 100 bytes, since the peers need that. An independent program checked every output.
+
+| Program | Wall s | CPU s | Output GB |
+|---|---|---|---|
+| rangesort, as fixed-width records | 4.26 (5.85) | 114 (164) | 1.87 |
+| rangesort, as lines | 7.99 (9.27) | 217 (246) | 2.01 |
+| Spark 4.1.2, `local[32]`, without its start-up | 45.0 (45.1) | 1,053 (1,059) | 2.21 |
+| DuckDB 1.5.1 | 50.4 (53.8) | 980 (1,047) | 2.29 |
+
+The peers write Parquet with zstd, and do not sort stably. Spark failed to write text with zstd, presumably for lack of Hadoop's native library. Its heap is twice the sort memory, and `orderBy` reads the input twice, to sample it. Each peer ran in one configuration.
+
+## Text formats
+
+`bench/text_formats.py --seed 11 --check`, on the final code: one file of 2 GB in tmpfs, 8 cores and 1 GiB. The three cases ran at once on separate cores. Of DuckDB's output, only the first key column was compared.
+
+| Input | Wall s | Peer | Ratio; target 0.33 | CPU s | Peer | Ratio; target 0.5 |
+|---|---|---|---|---|---|---|
+| CSV, beside DuckDB | 2.44 (2.58) | 10.41 (10.72) | 0.23 | 17.8 (18.3) | 51.3 (51.5) | 0.35 |
+| JSON Lines, beside DuckDB | 2.06 (2.54) | 11.90 (12.44) | 0.17 | 15.0 (18.3) | 27.0 (28.4) | **0.55** |
+| Lines, beside GNU sort | 1.92 (2.17) | 14.15 (15.17) | 0.14 | 14.2 (15.8) | 27.4 (28.8) | **0.52** |
+
+20 GB was not measured: three checked runs would take over half an hour.
+
 ## Skewed keys
 
 `bench/skew.py --part distributions --baseline OLD --size 1500MB`, at the same commit. Four instances ran at once, on 8 cores each, and each also sorted `scan-events`. Wall seconds; the target is at most 1.05 times release 1.3.
