@@ -87,7 +87,8 @@ Result<std::vector<std::string>> check_unsupported_settings(const AwsEnvironment
     RS_ASSIGN_OR_RETURN(const AwsEnvironment::Setting setting,
                         environment.find_setting(variable_name, profile_key));
     if (!setting.value.empty() && absl::AsciiStrToLower(setting.value) != supported_value) {
-      warnings.push_back(fmt::format("{} is not applied: {}", setting.description, actual_behavior));
+      warnings.push_back(
+          fmt::format("{} is not applied: {}", setting.description, actual_behavior));
     }
   }
   return warnings;
