@@ -74,3 +74,16 @@ The peers write Parquet with zstd, and do not sort stably. Spark failed to write
 | `large-records` | 0.97 (1.02) | 0.81 (0.87) | 0.84 | 0.89 (0.99) | 0.99 (1.12) | **1.11** |
 
 Five of 40 cases miss. `small-files` has 15,001 files, and its miss is [real](command-times.md#100000-small-files). The other three differ by about 0.1 s, and the four ratios of `scan-events` range from 0.84 to 1.03, so three runs do not decide them. No limit on balance, memory or scratch was exceeded.
+
+## The main job on the released source
+
+Commit 248a7ff0 against 1.3, on 32 idle cores: 20 GB on MinIO, three alternating runs after one warm-up, each verified.
+
+| Case | 1.3 | 2.0 | Ratio of medians | Target |
+|---|---|---|---|---|
+| gzip, zstd, a worker killed, s | 12.32, 11.31, 10.84 | 4.45, 4.63, 4.52 | 0.400 | 0.4 |
+| Its CPU s/GB | 9.57, 9.02, 8.88 | 4.82, 4.94, 4.85 | 0.54 | 0.5, missed |
+| Without the fault, s | 7.90, 7.53, 8.09 | 4.10, 4.22, 4.38 | The fault adds 7% | 10% |
+| Raw, raw, a worker killed, s | 8.57, 8.15, 8.42 | 8.30, 7.80, 8.23 | 0.98 | 0.9, missed |
+
+The first row has no margin: its pairs give 0.36, 0.41 and 0.42.

@@ -89,3 +89,7 @@ For a night the model gives 5.4 to 5.6, and the month's workers took 6.2 to 6.9 
 | 80 TB | One SSD of 1 GB/s | 563 | 19 |
 
 Four hard disks read the runs 1.6 times, in pieces of 850 kB. The model of hard disks has never been compared with real ones.
+
+## The released source
+
+With the benchmark's race fixed, the full month ran three more times on d9d6b491, on a machine that also ran other tests. Each run checked 369 commits. They took 10.12, 9.80 and 10.16 CPU s/GB, which misses the target of 9. The slowest change took 1.33 s.

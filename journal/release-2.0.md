@@ -49,3 +49,5 @@ On a clean clone of the released source, `./run.sh` and the README's commands fo
 The released source, built with g++, ran the unused seeds 770000001 to 770020000 twice. With `--preemptions`, which has churn, rack losses and run storage, none failed. In the default mode two failed, 770008258 and 770013294, and both fail on 09429b22 too. Each exceeds the budget for optional work by about 1 MB, or a quarter. They were not traced, and resemble [bug 118](bug-118-needless-slow-verdicts.md). No seed had a wrong output.
 
 `tests/planted_bugs/run.sh` detected all its patches on 69ab7df2, which precedes the last changes of `src`. It then stopped at a rule of the dataset log that no unit test needed. Nine such rules had come with compactions, tags and source columns. `SnapshotTest` has their cases now, and fails without any one of the 32 rules. That was checked with one build in which a variable selects the removed rule.
+
+A model that did not merge the 33 test files compared their syntax trees before and after. All 289 tests are unchanged, except that four carry their module's marker themselves.
