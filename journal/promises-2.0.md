@@ -1,6 +1,6 @@
 # The promises of release 2.0, checked against recorded histories
 
-A model tester, which wrote no product code, checked **commit d9d6b491** (g++, release build) on POSIX and MinIO. No later commit changes the program. [Earlier series](tests-of-release-2.0.md) ran before deduplication and the new key types.
+A model tester, which wrote no product code, checked **commit d9d6b491** (g++, release build) on POSIX and MinIO. The only later change of the program reformats one line. On de7ac35d, which has it, 14 more seeds of H, J and D passed. [Earlier series](tests-of-release-2.0.md) ran before deduplication and the new key types.
 
 No command lost, repeated or misordered a record. Two promises are not kept in full: the memory limit ([bug 308](bug-308-stored-runs-exceed-worker-memory.md)), and the spreading of runs to new hosts ([bug 309](bug-309-no-spreading-after-a-takeover.md)).
 
