@@ -23,3 +23,9 @@ The night had 36 GB in 144 files, 9.2 GB stored. Each worker had 1 GiB and two t
 The fault-free job lost no worker and repeated nothing. With the fault, the three workers were suspected after 2 s and lost after 20 s, since several silent workers get the longer timeout. 9.4 GB were mapped again, and no reduce finished for about 60 s. The replacements came later than planned, because they took 60 s to start. No run was in the run storage: it is not written before a first loss.
 
 The key index, the hedging of reads and the loss timeouts changed after that, so the same question was put to the released source.
+
+| Commit | No fault, s | Three hosts destroyed at 80 s, s | Ratio | Replaced after, s |
+|---|---|---|---|---|
+| d9d6b491 | 224.4 | 287.0 | 1.28 | 62 |
+
+Both outputs were verified, with the same checksum as before. The loss again took 20 s to declare, and 11.5 GB were mapped again.
