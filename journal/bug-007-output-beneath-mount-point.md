@@ -1,6 +1,8 @@
 # Bug 7: after an unmount, the output is published beneath the mount point
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 582](bug-582-output-is-published-beneath-unused-mount.md) and [bug 583](bug-583-absent-mount-gets-new-state.md).
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 

@@ -1,6 +1,8 @@
 # Bug 23: a stalled, preallocated upload is published with its zeros
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 630](bug-630-upload-gap-is-sorted-on-fuse.md) and [bug 724](bug-724-complete-sparse-file-is-refused.md) and [bug 791](bug-791-last-record-of-stalled-upload-has-zeros.md).
 
 Known from the journal (K4), and reproduced by a model on 2b3457f.
 

@@ -1,6 +1,8 @@
 # Bug 31: a night is called complete although its late output is damaged
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 565](bug-565-sync-misses-flipped-bit-outside-its-sample.md).
 
 Found by the model tester "operator" (find 7), on 2b3457f.
 

@@ -1,6 +1,8 @@
 # Bug 40: the documented downgrade to 1.0 deletes a file of a published S3 output
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 784](bug-784-downgrade-to-1.0-deletes-checksum-files.md).
 
 Found by the model tester "operator" (find 9), on 2b3457f.
 

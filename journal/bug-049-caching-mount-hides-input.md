@@ -1,6 +1,8 @@
 # Bug 49: a caching mount hides a new file
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 632](bug-632-listing-cache-hides-new-file.md).
 
 Known from journal/audit-of-environments.md, and reproduced by the model tester "known" (K1), on 2b3457f.
 

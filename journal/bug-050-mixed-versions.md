@@ -1,6 +1,8 @@
 # Bug 50: a writer that uses `mmap`, `O_DIRECT` or the mount's server gives an output of two mixed versions
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 796](bug-796-stalled-overwrite-mixes-two-versions.md).
 
 Known from the journal (K2), and reproduced by a model on 2b3457f.
 

@@ -1,6 +1,8 @@
 # Bug 51: on MinIO, an object hides a prefix
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 631](bug-631-empty-object-hides-directory-on-minio.md) and [bug 795](bug-795-object-hides-files-below-its-name.md).
 
 Known from the journal (K8). The model tester "input" found the versioned case (find 16), on 2b3457f.
 

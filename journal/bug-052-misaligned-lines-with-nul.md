@@ -1,6 +1,8 @@
 # Bug 52: misaligned lines with a NUL byte are sorted
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 629](bug-629-default-record-size-joins-shorter-records.md) and [bug 723](bug-723-regular-valid-files-are-refused.md) and [bug 794](bug-794-wrong-record-size-is-accepted.md).
 
 Known from the journal (K12), and reproduced by a model on 2b3457f.
 

@@ -1,8 +1,8 @@
 # Bug 53: a grown copy with a short or constant head, and a copy of a range file, are sorted twice
 
-State: partly fixed
+State: continued
 
-Known issue: A copy under another name is sorted beside its original if the original is small, corrected or reordered and in the middle of a file over three times as large, has one record, or has under 16 and is not at the start; deliver only new records, or keep the name.
+What release 2.0 left of it is [bug 571](bug-571-grown-and-corrected-copy-is-sorted-again.md) and [bug 572](bug-572-copy-of-source-with-few-samples-is-sorted-again.md) and [bug 792](bug-792-small-original-inside-large-file-is-sorted-twice.md) and [bug 793](bug-793-files-that-share-half-are-both-sorted.md).
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 

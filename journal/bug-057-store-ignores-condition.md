@@ -1,6 +1,8 @@
 # Bug 57: a store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 555](bug-555-replaced-log-entry-is-not-detected.md) and [bug 584](bug-584-delayed-put-replaces-manifest-or-segment.md).
 
 Known from journal/store-trust.md, and reproduced by the model tester "known" (K3), on 2b3457f.
 

@@ -1,6 +1,8 @@
 # Bug 58: a compressed file that lacks whole trailing members or frames is accepted
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 790](bug-790-stream-cut-between-frames-is-accepted.md).
 
 Known from the journal (K5), and reproduced by a model on 2b3457f.
 

@@ -1,8 +1,8 @@
 # Bug 79: a partly stored log segment blocks all jobs, and submit hides a failure
 
-State: partly fixed
+State: continued
 
-Known issue: A coordinator that is killed while MinIO stalls on a lost host can leave an unreadable log segment, which blocks all jobs until that host returns or `--state` is emptied.
+What release 2.0 left of it is [bug 676](bug-676-unreadable-segment-blocks-all-jobs.md) and [bug 677](bug-677-submit-waits-for-failed-job.md).
 
 In detail: a coordinator that is killed while MinIO stalls on a lost host can leave an unreadable log segment, which blocks all jobs with `SlowDownRead`. Bring that host back, or start with an empty `--state`.
 

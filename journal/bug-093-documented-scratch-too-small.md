@@ -1,8 +1,8 @@
 # Bug 93: scratch of the documented size is not enough
 
-State: partly fixed
+State: continued
 
-Known issue: With compressed input, a lost worker or a corrected prepared file, a job can end in `scratch_exhausted` unless each disk has room for one more run, which is at most 1.33 times the input in all.
+What release 2.0 left of it is [bug 712](bug-712-documented-scratch-is-too-small.md).
 
 In detail: with compressed input or after the loss of a worker, scratch of 1.02 times the input can end in `scratch_exhausted`, since those runs cannot be divided. So can a job whose prepared file was corrected under its name. Provide room for one more run on each disk, which is at most 1.33 times the input in all.
 

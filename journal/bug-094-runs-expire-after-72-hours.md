@@ -1,6 +1,8 @@
 # Bug 94: workers delete runs after 72 hours, whatever --retain-failed says
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 687](bug-687-clock-jump-expires-jobs.md).
 
 Found by the model testers "coordinator" (find 9), "operator" (find 18), "datapath" (find 11) and "design", on 2b3457f.
 

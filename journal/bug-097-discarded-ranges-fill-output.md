@@ -1,8 +1,8 @@
 # Bug 97: a continued job keeps the ranges that it discards
 
-State: partly fixed
+State: continued
 
-Known issue: On S3 or after a coordinator restart, a job that is continued with another `--compression` or a corrected file can keep its old ranges and fill the output storage, until you `cancel` it and repeat the command.
+What release 2.0 left of it is [bug 714](bug-714-continued-job-keeps-discarded-ranges.md).
 
 In detail: on S3, or if the coordinator restarts at that moment, a job that is continued with another `--compression` or a corrected file keeps its old range files until it ends, so an output that fits can fail with `output_unwritable`. `cancel` the job, and repeat the command.
 

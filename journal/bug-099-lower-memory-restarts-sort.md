@@ -1,8 +1,8 @@
 # Bug 99: sort with a lower --memory starts from zero
 
-State: partly fixed
+State: continued
 
-Known issue: An interrupted `sort` that is repeated with a much lower `--memory` can write its finished ranges again, and still leaves new files late.
+What release 2.0 left of it is [bug 689](bug-689-lower-memory-writes-ranges-again.md).
 
 In detail: an interrupted `sort` with a much lower `--memory` keeps its runs, but writes its finished ranges again if they are too large to merge in that memory. It then still leaves new files late. Repeat it with the original `--memory` to keep them.
 

@@ -1,8 +1,8 @@
 # Bug 118: wrong or forgotten slow verdicts redo surviving runs
 
-State: partly fixed
+State: continued
 
-Known issue: A general slowdown or a faulty host can rerun maps beyond the 5% budget, and runs that have moved once stay on a worker that turns slow until you drain it.
+What release 2.0 left of it is [bug 672](bug-672-slowdown-exceeds-rerun-budget.md).
 
 In detail: a slowdown of all workers can still rerun a few maps: if it shows on one worker or one rerun first, or if a large write backlog delays a rebalancing query for 30 s. A slow verdict can come early or among mostly slow disks, and backups of underestimated compressed files on a faulty host can exceed the 5% budget. Runs that have moved once stay on a holder that turns slow later; drain that worker. The output is correct.
 

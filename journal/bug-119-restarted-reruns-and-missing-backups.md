@@ -1,8 +1,8 @@
 # Bug 119: a brief reconnection restarts running reruns, and a slow stream gets no backup
 
-State: partly fixed
+State: continued
 
-Known issue: If nearly all workers are slow, the map of a large compressed file can stay on one of them until you drain it.
+What release 2.0 left of it is [bug 673](bug-673-large-stream-stays-on-slow-worker.md).
 
 In detail: if nearly all workers are slow, and the fast one has finished no map since then or since a takeover, the map of a large compressed file can stay on a slow worker. The output is correct but late; drain the slow workers.
 

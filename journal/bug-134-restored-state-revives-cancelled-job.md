@@ -1,6 +1,8 @@
 # Bug 134: a restored state publishes a job that was cancelled after the backup
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 594](bug-594-undeclared-restore-publishes-cancelled-job.md).
 
 Found by the model tester "operations" (find 11), on 2b3457f.
 

@@ -1,6 +1,8 @@
 # Bug 141: a merged read hides an omitted file if a later night reuses its URL
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 573](bug-573-unrelated-delivery-ends-omitted-entry.md).
 
 Found by the model tester "connectors" (find 1), on 2b3457f.
 

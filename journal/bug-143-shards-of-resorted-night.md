@@ -1,6 +1,8 @@
 # Bug 143: shards of one URL mix two outputs if the night is sorted again
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 614](bug-614-shards-of-plain-url-mix-two-outputs.md).
 
 Found by the model tester "connectors" (find 3), on 2b3457f.
 

@@ -1,8 +1,8 @@
 # Bug 172: on MinIO, a leader that pauses inside a log PUT delays the takeover
 
-State: partly fixed
+State: continued
 
-Known issue: With `--state` on MinIO, a log write that is cut off midway delays a takeover to about 30 s, so clients need a longer `--connect-timeout`.
+What release 2.0 left of it is [bug 678](bug-678-cut-log-put-stalls-takeover.md).
 
 In detail: with `--state` on MinIO, a log PUT that arrives only in part delays the standby's takeover to about 30 s. That takes a network cut between its packets, or a pause during a segment that exceeds the socket's buffer or one TLS record. Nothing is lost, and clients need a `--connect-timeout` above that.
 

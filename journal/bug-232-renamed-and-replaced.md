@@ -1,6 +1,8 @@
 # Bug 232: a file that is renamed and replaced between two syncs counts as new
 
-State: requirement
+State: continued
+
+What release 2.0 left of it is [bug 566](bug-566-renamed-correction-is-added-to-original.md).
 
 The remainder of [bug 184](bug-184-undated-input-is-sorted-again.md), judged by a model tester.
 

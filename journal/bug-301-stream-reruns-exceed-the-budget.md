@@ -1,8 +1,8 @@
 # Bug 301: optional maps of compressed input exceed their budget
 
-State: open
+State: continued
 
-Known issue: Under many faults at once, repeated work on compressed input can slightly exceed the 5% budget.
+What release 2.0 left of it is [bug 691](bug-691-simulator-seeds-exceed-rerun-budget.md).
 
 Found by the simulator: `simulator --streams --seed 63001205`, built with g++.
 

@@ -1,8 +1,8 @@
 # Bug 302: valid records of two kinds are refused for a false period
 
-State: open
+State: continued
 
-Known issue: A valid file that mixes random records with nearly constant ones can be refused for a `period_bytes` that it lacks; pass `--record-terminator none`.
+What release 2.0 left of it is [bug 722](bug-722-two-record-kinds-are-refused.md).
 
 Seen by the model that wrote the codecs, and reproduced by a model tester.
 

@@ -1,8 +1,8 @@
 # Bug 308: a holder of stored text runs exceeds its memory
 
-State: open
+State: continued
 
-Known issue: With text input and `--run-storage`, a worker of 16 MiB that takes over many stored runs can exceed `--memory` plus 32 MiB by about 10 MiB while the job rebalances.
+What release 2.0 left of it is [bug 703](bug-703-stored-text-runs-exceed-worker-memory.md).
 
 Found by a model tester, in seed 20304 of `chaos.run --workload jobs --megabytes 500 --duration 60`.
 

@@ -1,8 +1,8 @@
 # Bug 309: runs are not spread after a takeover
 
-State: open
+State: continued
 
-Known issue: After a coordinator restart or takeover, a running job no longer moves its runs to new hosts; drain the old ones if they limit it.
+What release 2.0 left of it is [bug 674](bug-674-restart-stops-spreading-of-runs.md).
 
 Found by a model tester, in seed 20106 of `chaos.run --workload growth`.
 

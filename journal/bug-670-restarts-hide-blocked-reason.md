@@ -1,0 +1,11 @@
+# Bug 670: restarts hide blocked reason
+
+State: open
+
+Class: hang
+
+Cause: Health rules for workers
+
+Known issue: A job that keeps losing workers while its coordinator restarts every 15 s never shows a `blocked_reason`.
+
+A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 listed it.

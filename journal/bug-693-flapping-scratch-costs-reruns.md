@@ -1,0 +1,11 @@
+# Bug 693: flapping scratch costs reruns
+
+State: open
+
+Class: broken promise
+
+Cause: Repeated work
+
+Known issue: A scratch directory that vanishes and returns every few milliseconds costs reruns of intact runs.
+
+It is what release 2.0 left of [bug 436](bug-436-run-lost-as-its-mount-returns.md), as a model tester's review of the journal found.

@@ -1,0 +1,11 @@
+# Bug 757: page omits rejected record counts
+
+State: open
+
+Class: broken promise
+
+Cause: Status page
+
+Known issue: The status page shows no counts of rejected or dropped records.
+
+Found in release 2.0 by the model tester "page".
