@@ -6,7 +6,7 @@
 namespace rangesort {
 
 // Peers with different values refuse each other.
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 
 std::string_view get_program_version();
 

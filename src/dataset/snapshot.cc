@@ -212,6 +212,9 @@ class SnapshotEditor {
       partition->set_series(adopted.series());
       partition->set_is_expired(adopted.is_expired());
     }
+    if (!adopted.key().empty()) partition->set_key(adopted.key());
+    if (!adopted.name_template().empty()) partition->set_name_template(adopted.name_template());
+    if (adopted.is_adopted()) partition->set_is_adopted(true);
     if (!adopted.outputs().empty()) partition->clear_precedes_start();
     if (adopted.has_request()) *partition->mutable_request() = adopted.request();
     if (partition->tables().empty() && adopted.request().input_urls_size() > 1) {
@@ -507,6 +510,11 @@ class SnapshotEditor {
     RS_ASSIGN_OR_RETURN(proto::Partition* const partition,
                         get_or_add_partition(options.partition()));
     *partition->mutable_request() = options.request();
+    if (options.has_key()) partition->set_key(options.key());
+    if (options.has_series()) partition->set_series(options.series());
+    if (options.has_is_adopted()) partition->set_is_adopted(options.is_adopted());
+    if (options.has_name_template()) partition->set_name_template(options.name_template());
+    if (options.has_precedes_start()) partition->set_precedes_start(options.precedes_start());
     return {};
   }
 
@@ -679,6 +687,13 @@ const proto::Partition* find_table_owner(const proto::DatasetSnapshot& snapshot,
     }
   }
   return nullptr;
+}
+
+proto::DatasetChange make_options_change(const proto::Partition& partition) {
+  DatasetChange change;
+  change.mutable_options()->set_partition(partition.name());
+  *change.mutable_options()->mutable_request() = partition.request();
+  return change;
 }
 
 bool is_being_compacted(const proto::DatasetSnapshot& snapshot, std::string_view path) {

@@ -57,6 +57,9 @@ Status check_no_open_transaction(const proto::DatasetSnapshot& snapshot,
 // Whether `path` is, contains or is inside that of a live, retired or reserved output.
 bool is_path_used(const proto::DatasetSnapshot& snapshot, std::string_view path);
 
+// Returns an `options` change that changes nothing, for the caller to add members to.
+proto::DatasetChange make_options_change(const proto::Partition& partition);
+
 // Whether an open compaction reads the output at `path`.
 bool is_being_compacted(const proto::DatasetSnapshot& snapshot, std::string_view path);
 
