@@ -1,11 +1,9 @@
 #include "dataset/input_directories.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
 #include <set>
 
+#include "base/shell_quoting.h"
 #include "input/file_names.h"
 #include "storage/url.h"
 
@@ -25,15 +23,6 @@ void add_positions(const google::protobuf::RepeatedPtrField<std::string>& input_
     positions.emplace(input::get_root_url(url), positions.size());
     positions.emplace(remove_last_component(input::get_root_url(url)), positions.size());
   }
-}
-
-std::string quote_argument(std::string_view text) {
-  const auto is_plain = [](char character) {
-    return absl::ascii_isalnum(character) ||
-           std::string_view("/:=._-").find(character) != std::string_view::npos;
-  };
-  if (std::ranges::all_of(text, is_plain)) return std::string(text);
-  return '\'' + absl::StrReplaceAll(std::string(text), {{"'", "'\\''"}}) + '\'';
 }
 
 }  // namespace
