@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/mapped_input.h"
 #include "proto/input_file.h"
 #include "proto/persistent_state.h"
 #include "proto/record_sizes.h"
@@ -42,6 +43,13 @@ std::optional<uint32_t> find_index(const absl::flat_hash_map<uint64_t, uint32_t>
   return match == indexes.end() ? std::nullopt : std::optional(match->second);
 }
 
+uint64_t sum_content_bytes(const proto::MappedSplit& result) {
+  const proto::MappedSplit unpacked = proto::unpack_contents(result);
+  uint64_t sum = 0;
+  for (const auto& content : unpacked.contents()) sum += content.size_bytes();
+  return sum;
+}
+
 // The log must first hold the record that rules the runs out.
 void delete_runs(Context& context, WorkerTable& workers, const proto::JobRecord& job,
                  WorkerIndex holder, const std::vector<RunName>& names) {
@@ -68,7 +76,11 @@ void delete_dropped_runs(Context& context, WorkerTable& workers, WorkerIndex hol
 }
 
 RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
-    : job_(job), runs_(runs), inputs_(job.job), start_time_(job.context.get_now()) {
+    : job_(job),
+      runs_(runs),
+      inputs_(job.job),
+      start_time_(job.context.get_now()),
+      has_retracted_records_(partition::count_retracted_records(inputs_) > 0) {
   for (const proto::Split& split : job.job.splits()) {
     const partition::SplitSummary summary = partition::summarize_split(inputs_, split);
     Entry& entry = entries_.emplace_back(Entry{split, summary.version_hash});
@@ -226,7 +238,12 @@ void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
     entry.size_bytes += proto::get_record_bytes(run, job_.format.get_unit_size());
     indexes_by_run_[run.name()] = index;
   }
-  if (job_.format.has_rows()) entry.size_bytes = result.text_bytes();
+  // The size is that of the input, which has more than the runs in these two cases.
+  if (job_.format.has_rows()) {
+    entry.size_bytes = result.text_bytes();
+  } else if (has_retracted_records_) {
+    entry.size_bytes = sum_content_bytes(result);
+  }
   job_.budget.resize_task(index, estimated_bytes, entry.size_bytes);
   input_bytes_ = input_bytes_ - estimated_bytes + entry.size_bytes;
   mapped_bytes_ += entry.size_bytes;

@@ -77,6 +77,7 @@ class RunCatalog {
   RunTable& runs_;
   const proto::PinnedInputs inputs_;
   const Instant start_time_;
+  const bool has_retracted_records_;
   std::vector<Entry> entries_;
   absl::flat_hash_map<uint64_t, uint32_t> indexes_by_split_id_;
   absl::flat_hash_map<RunName, uint32_t> indexes_by_run_;
