@@ -253,12 +253,6 @@ class PartitionPlanner {
     pending.set_conditions_hash(hash);
   }
 
-  // The outputs of a night that was missing at the adoption may have been merged and deleted.
-  bool is_adoption_gap() const {
-    return !target_.is_named && partition_.request().input_urls().empty() &&
-           partition_.name() < view_.snapshot.settings().last_adopted_partition();
-  }
-
   void add_missed_entry(const std::string& message) {
     outcome_.pending_files.push_back(
         dataset::make_pending_url(request_.input_urls(0), PendingFile::MISSED, message));
@@ -271,13 +265,7 @@ class PartitionPlanner {
         !plan_.has_input && !partition_.pending_files().empty() && remaining_entries_.empty();
     if (target_.needs_job || is_resolved) request_.set_allow_empty(true);
     if (request_.input_urls().empty() || (!plan_.has_input && !request_.allow_empty())) return;
-    if (target_.precedes_start) {
-      return add_missed_entry(
-          "it is the last input before the dataset's first partition; naming it, or an earlier "
-          "one, "
-          "sorts it, and expiring it leaves out all of them");
-    }
-    if (is_adoption_gap()) return add_missed_entry("the partition had no output at the adoption");
+    if (!target_.missed_reason.empty()) return add_missed_entry(target_.missed_reason);
     if (dataset::find_open_transaction(view_.snapshot, partition_.name()) == nullptr &&
         dataset::is_path_used(view_.snapshot, partition_.name())) {
       return add_missed_entry(

@@ -270,6 +270,15 @@ class TargetSelector {
     target.series = has_sources ? candidate.partition->series() : series_;
     target.has_own_sources = has_sources ? candidate.partition->has_own_sources()
                                          : options_.night && options_.night->has_own_sources;
+    if (target.precedes_start) {
+      target.missed_reason =
+          "it is the last input before the dataset's first partition; naming it, or an earlier "
+          "one, sorts it, and expiring it leaves out all of them";
+    } else if (!target.is_named && target.name < snapshot_.settings().last_adopted_partition() &&
+               (candidate.partition == nullptr ||
+                candidate.partition->request().input_urls().empty())) {
+      target.missed_reason = "the partition had no output at the adoption";
+    }
     target.replaces_changed_files = options_.replaces_changed_files;
     client::JobOptions job = options_.job;
     job.input_urls = candidate.input_texts;

@@ -16,6 +16,8 @@ namespace rangesort::sync {
 
 struct PartitionTarget {
   std::string name;
+  std::string key;  // These two become the partition's, unless `key` is empty.
+  std::string name_template;
   std::string series;
   bool has_own_sources = false;
   // The command's options, and those of its input URLs that are this partition's.
@@ -31,6 +33,8 @@ struct PartitionTarget {
   std::vector<std::string> foreign_input_urls;
   std::vector<std::string> ended_exclusions;  // Canonical patterns.
   std::vector<proto::Retraction> withdrawals;
+  // If not empty, why its first input is only reported as missed until a command names it.
+  std::string missed_reason;
   bool is_named = false;    // By --partition, --rebuild or the nightly command.
   bool is_primary = false;  // The night, or the newest: it takes the inputs without a placeholder.
   bool precedes_start = false;  // It is reported as missed, and not sorted.
