@@ -154,7 +154,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 ## Bugs
 
-Model testers found these in release 1.2. Those from 122 were found later, and are not in order of severity. The state `requirement` means that no safe default exists: the file shows the two situations that look alike, and the manual states what decides them.
+Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in release 2.0. The state `continued` means that a later entry, which the file names, has the remainder.
 
 | Bug | Effect | State |
 |---|---|---|
@@ -164,7 +164,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [4](bug-004-shards-of-changing-outputs.md) | Shards of a night's glob lose or repeat records when a late output appears | fixed |
 | [5](bug-005-resumed-sort-ignores-changes.md) | A resumed `sort` publishes a file that was deleted or replaced | fixed |
 | [6](bug-006-stale-manifest-counts-as-success.md) | An old leader's manifest, of other input, counts as the job's success | fixed |
-| [7](bug-007-output-beneath-mount-point.md) | After an unmount, the output is published beneath the mount point | requirement |
+| [7](bug-007-output-beneath-mount-point.md) | After an unmount, the output is published beneath the mount point | continued |
 | [8](bug-008-absent-input-mount.md) | An absent input mount is taken for deleted files | fixed |
 | [9](bug-009-absent-state-mount.md) | A short absence of the state's mount loses jobs and corrupts the log | fixed |
 | [10](bug-010-restored-state-deletes-published-files.md) | A restored state deletes the ranges of a moved manifest on S3 | fixed |
@@ -180,7 +180,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
 | [21](bug-021-sort-attaches-across-stores.md) | `sort` attaches to a `sort` on another S3 store | fixed |
 | [22](bug-022-submit-succeeds-for-other-input.md) | A waiting `submit` exits 0 for another command's input | fixed |
-| [23](bug-023-preallocated-upload.md) | A stalled, preallocated upload is published with its zeros | requirement |
+| [23](bug-023-preallocated-upload.md) | A stalled, preallocated upload is published with its zeros | continued |
 | [24](bug-024-glob-matches-bytes.md) | `?` and `[...]` match bytes | fixed |
 | [25](bug-025-exclude-is-ignored.md) | `--exclude` is ignored through a link, and for named files in an excluded directory | fixed |
 | [26](bug-026-final-slash-of-glob.md) | A glob's final slash is ignored | fixed |
@@ -188,7 +188,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [28](bug-028-removed-source-is-not-listed.md) | A pattern that matches above the input hides `removed_sources` | fixed |
 | [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | fixed |
 | [30](bug-030-archived-second-input.md) | With two inputs, archiving one hides the late files of the other | fixed |
-| [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | requirement |
+| [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | continued |
 | [32](bug-032-correction-with-equal-time.md) | A correction that keeps size and modification time counts as sorted | fixed |
 | [33](bug-033-late-output-stat-error.md) | A late output whose `stat` fails is ignored | fixed |
 | [34](bug-034-reused-inode.md) | A new file that reuses a sorted file's inode is not reported as late | fixed |
@@ -197,7 +197,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [37](bug-037-command-attaches-to-weaker-job.md) | A command without `--max-bad-files` attaches to a job that has it | fixed |
 | [38](bug-038-repeat-erases-late-bad-file.md) | A repeat erases a late bad file from the status | fixed |
 | [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | fixed |
-| [40](bug-040-downgrade-deletes-checksums.md) | The documented downgrade to 1.0 deletes a file of a published S3 output | requirement |
+| [40](bug-040-downgrade-deletes-checksums.md) | The documented downgrade to 1.0 deletes a file of a published S3 output | continued |
 | [41](bug-041-moved-output-reports-old-url.md) | The command for a moved output reports the old URL | fixed |
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
 | [43](bug-043-small-worker-cannot-decode.md) | A small worker makes a re-sent file "changed", and fails `verify` | fixed |
@@ -206,16 +206,16 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
 | [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
 | [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
-| [49](bug-049-caching-mount-hides-input.md) | A caching mount hides a new file | requirement |
-| [50](bug-050-mixed-versions.md) | A writer that uses `mmap`, `O_DIRECT` or the mount's server gives an output of two mixed versions | requirement |
-| [51](bug-051-object-hides-prefix.md) | On MinIO, an object hides a prefix | requirement |
-| [52](bug-052-misaligned-lines-with-nul.md) | Misaligned lines with a NUL byte are sorted | requirement |
-| [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | partly fixed |
+| [49](bug-049-caching-mount-hides-input.md) | A caching mount hides a new file | continued |
+| [50](bug-050-mixed-versions.md) | A writer that uses `mmap`, `O_DIRECT` or the mount's server gives an output of two mixed versions | continued |
+| [51](bug-051-object-hides-prefix.md) | On MinIO, an object hides a prefix | continued |
+| [52](bug-052-misaligned-lines-with-nul.md) | Misaligned lines with a NUL byte are sorted | continued |
+| [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | continued |
 | [54](bug-054-partial-outage-omits-files.md) | `--max-bad-files` omits intact files during a partial outage | fixed |
 | [55](bug-055-damaged-staged-range.md) | A range that is damaged in storage before the commit is published | fixed |
 | [56](bug-056-unreadable-input-list.md) | A job succeeds with an input list that its readers refuse | fixed |
-| [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | requirement |
-| [58](bug-058-missing-trailing-frames.md) | A compressed file that lacks whole trailing members or frames is accepted | requirement |
+| [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | continued |
+| [58](bug-058-missing-trailing-frames.md) | A compressed file that lacks whole trailing members or frames is accepted | continued |
 | [59](bug-059-unchecked-maps-and-suppressed-warnings.md) | The commit's count comes from the maps alone, and late-file warnings can be suppressed | fixed |
 | [60](bug-060-state-keeps-input-lists.md) | Finished jobs grow the state until the coordinator aborts | fixed |
 | [61](bug-061-hung-scratch-disk.md) | One hung scratch disk stops the job | fixed |
@@ -236,7 +236,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [76](bug-076-log-injection.md) | File names reach the logs unescaped | fixed |
 | [77](bug-077-stale-pid-file.md) | After a reboot, start_host.sh can exit 0 without workers | fixed |
 | [78](bug-078-losses-postpone-shortage.md) | Each lost worker postpones the failure of a job that cannot fit | fixed |
-| [79](bug-079-unreadable-log-segment.md) | A partly stored log segment blocks all jobs, and submit hides a failure | partly fixed |
+| [79](bug-079-unreadable-log-segment.md) | A partly stored log segment blocks all jobs, and submit hides a failure | continued |
 | [80](bug-080-unbounded-exit-threads-and-read.md) | A blocked task, a failed thread creation and a read of many outputs are not handled | fixed |
 | [81](bug-081-preparation-without-mount.md) | One `--prepare` while the input is unmounted deletes the day's runs | fixed |
 | [82](bug-082-lost-runs-count-as-scratch.md) | Lost runs of a stopped job count as used scratch | fixed |
@@ -250,13 +250,13 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | fixed |
 | [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | fixed |
 | [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | fixed |
-| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | partly fixed |
-| [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | requirement |
+| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | continued |
+| [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | continued |
 | [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | fixed |
 | [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | fixed |
-| [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | partly fixed |
+| [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | continued |
 | [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | fixed |
-| [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | partly fixed |
+| [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | continued |
 | [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | fixed |
 | [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | fixed |
 | [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | fixed |
@@ -275,8 +275,8 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
 | [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | fixed |
 | [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | fixed |
-| [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | partly fixed |
-| [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
+| [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | continued |
+| [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | continued |
 | [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | fixed |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | fixed |
 | [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | fixed |
@@ -291,16 +291,16 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [131](bug-131-corrected-options-refuse-repeat.md) | With a corrected header or compression option, a repeat sorts no omitted file | fixed |
 | [132](bug-132-empty-file-refuses-repeat.md) | An empty file makes a night's repeat exit 2 once the next night exists | fixed |
 | [133](bug-133-removed-file-warns-permanently.md) | Removing a duplicate or moving a misfiled file leaves a correct night at status 4 | fixed |
-| [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | requirement |
+| [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | continued |
 | [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | fixed |
 | [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | fixed |
 | [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
 | [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | fixed |
 | [140](bug-140-http-without-secret-file.md) | --http listens beyond loopback without an explicit secret file | fixed |
-| [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | requirement |
+| [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | continued |
 | [142](bug-142-verify-ignores-late-bad-file.md) | `verify --input` passes although a late truncated or unfinished file is in no output | fixed |
-| [143](bug-143-shards-of-resorted-night.md) | Shards of one URL mix two outputs if the night is sorted again | requirement |
+| [143](bug-143-shards-of-resorted-night.md) | Shards of one URL mix two outputs if the night is sorted again | continued |
 | [144](bug-144-exclude-path-is-not-normalized.md) | `--exclude` with `..`, `//` or a scheme matches nothing | fixed |
 | [145](bug-145-config-exclusions-overridden.md) | The nightly script drops a configuration's `exclude_sorted` | fixed |
 | [146](bug-146-shard-divides-padded-parcel.md) | A shard divides a parcel whose id is padded with spaces and with NUL bytes | fixed |
@@ -329,7 +329,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | fixed |
 | [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | fixed |
 | [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
-| [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | partly fixed |
+| [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | continued |
 | [173](bug-173-late-outputs-of-linked-night.md) | --exclude-sorted misses the late outputs of a night that is a symbolic link | fixed |
 | [174](bug-174-merge-lacks-late-output.md) | A merge that lacks a night's late output is silent once the input is archived | fixed |
 | [175](bug-175-upper-case-hex-prefix.md) | A text key that starts with 0X is parsed as hex | fixed |
@@ -372,22 +372,22 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [212](bug-212-refused-read-makes-copy-late.md) | One refused read of a skipped copy at the commit gives a permanent warning | fixed |
 | [230](bug-230-correction-in-two-versions.md) | A correction across two partitions takes two versions | fixed |
 | [231](bug-231-night-before-the-first.md) | A first night whose command recorded nothing is not sorted by later nights | fixed |
-| [232](bug-232-renamed-and-replaced.md) | A file that is renamed and replaced between two syncs counts as new | requirement |
+| [232](bug-232-renamed-and-replaced.md) | A file that is renamed and replaced between two syncs counts as new | continued |
 | [260](bug-260-move-is-not-recognized.md) | A corrected file of a moved input is sorted beside its old content | fixed |
 | [261](bug-261-stale-file-keeps-corrected-content.md) | A stale file in the former input keeps corrected content | fixed |
 | [262](bug-262-second-input-counts-as-a-move.md) | A second input directory replaces the files of the first | fixed |
 | [263](bug-263-withdrawal-of-a-former-url.md) | The withdrawal of a moved and corrected file's former URL removes nothing | fixed |
 | [264](bug-264-correction-with-another-compression.md) | A correction with another compression suffix is sorted beside the old content | fixed |
 | [300](bug-300-repeat-refused-for-a-vanished-file.md) | A repeated command is refused if a file vanishes during its comparison | fixed |
-| [301](bug-301-stream-reruns-exceed-the-budget.md) | Optional maps of compressed input exceed their budget | open |
-| [302](bug-302-two-record-kinds-are-refused.md) | Valid records of two kinds are refused for a false period | open |
+| [301](bug-301-stream-reruns-exceed-the-budget.md) | Optional maps of compressed input exceed their budget | continued |
+| [302](bug-302-two-record-kinds-are-refused.md) | Valid records of two kinds are refused for a false period | continued |
 | [303](bug-303-sample-exceeds-a-small-slot.md) | A sample of zstd input aborts a small worker | fixed |
 | [304](bug-304-repeat-ignores-a-withdrawal.md) | A finished job is reported as current after a withdrawal from its input | fixed |
 | [305](bug-305-export-and-file-under-one-url.md) | One URL with an export of a moved dataset and its source is sorted twice | fixed |
 | [306](bug-306-merge-forgets-dropped-records.md) | A source of a merge of deduplicated outputs is skipped | fixed |
 | [307](bug-307-source-of-an-input-output-arrives-late.md) | A dataset sorts a file that an output in its input already held | fixed |
-| [308](bug-308-stored-runs-exceed-worker-memory.md) | A holder of stored text runs exceeds its memory | open |
-| [309](bug-309-no-spreading-after-a-takeover.md) | Runs are not spread after a takeover | open |
+| [308](bug-308-stored-runs-exceed-worker-memory.md) | A holder of stored text runs exceeds its memory | continued |
+| [309](bug-309-no-spreading-after-a-takeover.md) | Runs are not spread after a takeover | continued |
 | [340](bug-340-discarded-file-is-rewritten.md) | A file that an expiry gave up is ignored after it is rewritten | fixed |
 | [341](bug-341-lost-entry-without-output.md) | The loss of the newest log entries is silent if they published nothing | fixed |
 | [350](bug-350-checksum-file-beside-a-glob.md) | A checksum file of another name beside a glob is not applied | fixed |
@@ -402,3 +402,303 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [408](bug-408-export-of-a-moved-dataset.md) | An export is not compared with its dataset after a move | fixed |
 | [435](bug-435-concurrent-commands-abort-each-other.md) | Two nightly commands abort each other's transactions | fixed |
 | [436](bug-436-run-lost-as-its-mount-returns.md) | A run is dropped as its mount returns | fixed |
+| [501](bug-501-acknowledged-change-is-applied-by-later-correction.md) | Acknowledged change is applied by later correction | open |
+| [502](bug-502-rebuild-accepts-refused-change.md) | Rebuild accepts refused change | open |
+| [503](bug-503-acknowledged-missed-night-hides-late-file.md) | Acknowledged missed night hides late file | open |
+| [504](bug-504-pending-overlap-is-sorted-after-31-nights.md) | Pending overlap is sorted after 31 nights | open |
+| [505](bug-505-acknowledged-copy-is-sorted-after-correction.md) | Acknowledged copy is sorted after correction | open |
+| [506](bug-506-advice-for-cut-copy-loses-or-doubles-records.md) | Advice for cut copy loses or doubles records | open |
+| [507](bug-507-acknowledging-nearest-missed-night-hides-earlier-ones.md) | Acknowledging nearest missed night hides earlier ones | open |
+| [508](bug-508-verify-fails-for-acknowledged-change.md) | Verify fails for acknowledged change | open |
+| [509](bug-509-withdrawal-of-a-night-removes-another-nights-file.md) | Withdrawal of a night removes another nights file | open |
+| [510](bug-510-copy-loses-its-records-after-second-correction.md) | Copy loses its records after second correction | open |
+| [511](bug-511-acknowledged-change-of-deleted-file-retracts-records.md) | Acknowledged change of deleted file retracts records | open |
+| [512](bug-512-correction-after-resend-keeps-old-records.md) | Correction after resend keeps old records | open |
+| [513](bug-513-withdrawal-of-copy-leaves-its-corrected-records.md) | Withdrawal of copy leaves its corrected records | open |
+| [514](bug-514-partition-scope-never-sorts-earlier-aliases.md) | Partition scope never sorts earlier aliases | open |
+| [515](bug-515-unpadded-month-gives-undated-input-to-older-night.md) | Unpadded month gives undated input to older night | open |
+| [516](bug-516-second-series-is-empty-if-first-template-matches-its-names.md) | Second series is empty if first template matches its names | open |
+| [517](bug-517-series-that-start-together-share-their-files.md) | Series that start together share their files | open |
+| [518](bug-518-expired-month-is-sorted-again.md) | Expired month is sorted again | open |
+| [519](bug-519-dataset-init-merges-two-series.md) | Dataset init merges two series | open |
+| [520](bug-520-nightly-after-backfill-sorts-resent-file-again.md) | Nightly after backfill sorts resent file again | open |
+| [521](bug-521-overlap-with-previous-night-is-missed-in-unpadded-layout.md) | Overlap with previous night is missed in unpadded layout | open |
+| [522](bug-522-keep-last-returns-older-night.md) | Keep last returns older night | open |
+| [523](bug-523-compressed-correction-becomes-new-partition.md) | Compressed correction becomes new partition | open |
+| [524](bug-524-year-placeholder-joins-partitions-of-two-years.md) | Year placeholder joins partitions of two years | open |
+| [525](bug-525-adopted-name-blocks-all-new-nights.md) | Adopted name blocks all new nights | open |
+| [526](bug-526-unpadded-month-forgets-separate-inputs.md) | Unpadded month forgets separate inputs | open |
+| [527](bug-527-overdue-metric-follows-last-name.md) | Overdue metric follows last name | open |
+| [528](bug-528-withdrawal-lists-the-reused-input-of-a-later-night.md) | Withdrawal lists the reused input of a later night | open |
+| [529](bug-529-nightly-ignores-late-file-after-input-move.md) | Nightly ignores late file after input move | open |
+| [530](bug-530-latest-link-takes-late-files-and-corrections.md) | Latest link takes late files and corrections | open |
+| [531](bug-531-correction-after-declared-rename-is-added-to-old-records.md) | Correction after declared rename is added to old records | open |
+| [532](bug-532-template-glob-takes-files-of-another-partition.md) | Template glob takes files of another partition | open |
+| [533](bug-533-backup-directory-is-sorted-as-a-partition.md) | Backup directory is sorted as a partition | open |
+| [534](bug-534-verify-fails-when-file-names-are-reused.md) | Verify fails when file names are reused | open |
+| [535](bug-535-vacuum-deletes-output-outside-the-root.md) | Vacuum deletes output outside the root | open |
+| [536](bug-536-vacuum-follows-link-in-leases.md) | Vacuum follows link in leases | open |
+| [537](bug-537-cat-returns-retracted-records.md) | Cat returns retracted records | open |
+| [538](bug-538-output-of-downgrade-at-vacuumed-path-is-ignored.md) | Output of downgrade at vacuumed path is ignored | open |
+| [539](bug-539-vacuum-skips-outputs-of-absent-mount.md) | Vacuum skips outputs of absent mount | open |
+| [540](bug-540-power-loss-revives-vacuumed-output.md) | Power loss revives vacuumed output | open |
+| [541](bug-541-expire-of-a-month-ends-days-of-other-months.md) | Expire of a month ends days of other months | open |
+| [542](bug-542-dataset-glob-selects-other-partitions.md) | Dataset glob selects other partitions | open |
+| [543](bug-543-undelivered-night-is-reported-nowhere.md) | Undelivered night is reported nowhere | open |
+| [544](bug-544-export-omits-night-without-warning.md) | Export omits night without warning | open |
+| [545](bug-545-strict-export-omits-unadopted-night.md) | Strict export omits unadopted night | open |
+| [546](bug-546-strict-read-ignores-rejected-records.md) | Strict read ignores rejected records | open |
+| [547](bug-547-pinned-urls-lose-warning-of-expired-changes.md) | Pinned URLs lose warning of expired changes | open |
+| [548](bug-548-pinned-urls-drop-since.md) | Pinned URLs drop since | open |
+| [549](bug-549-night-of-acknowledged-files-is-complete.md) | Night of acknowledged files is complete | open |
+| [550](bug-550-refused-night-raises-no-alert.md) | Refused night raises no alert | open |
+| [551](bug-551-alerts-outlive-acknowledge-and-expire.md) | Alerts outlive acknowledge and expire | open |
+| [552](bug-552-local-sync-commits-beneath-absent-mount.md) | Local sync commits beneath absent mount | open |
+| [553](bug-553-repeated-command-confirms-unsynced-entry.md) | Repeated command confirms unsynced entry | open |
+| [554](bug-554-reader-returns-unsynced-version.md) | Reader returns unsynced version | open |
+| [555](bug-555-replaced-log-entry-is-not-detected.md) | Replaced log entry is not detected | open |
+| [556](bug-556-abort-deletes-ranges-of-moved-manifest.md) | Abort deletes ranges of moved manifest | open |
+| [557](bug-557-next-night-publishes-night-refused-for-its-count.md) | Next night publishes night refused for its count | open |
+| [558](bug-558-declared-move-ends-recorded-exclusion.md) | Declared move ends recorded exclusion | open |
+| [559](bug-559-coordinator-outage-drops-exclusion-of-night.md) | Coordinator outage drops exclusion of night | open |
+| [560](bug-560-late-sorted-output-doubles-its-sources.md) | Late sorted output doubles its sources | open |
+| [561](bug-561-dataset-accepts-other-columns.md) | Dataset accepts other columns | open |
+| [562](bug-562-nightly-with-undated-input-breaks-root-reads.md) | Nightly with undated input breaks root reads | open |
+| [563](bug-563-first-file-with-extra-column-blocks-dataset.md) | First file with extra column blocks dataset | open |
+| [564](bug-564-sync-ignores-unreadable-output.md) | Sync ignores unreadable output | open |
+| [565](bug-565-sync-misses-flipped-bit-outside-its-sample.md) | Sync misses flipped bit outside its sample | open |
+| [566](bug-566-renamed-correction-is-added-to-original.md) | Renamed correction is added to original | open |
+| [567](bug-567-reordering-correction-is-ignored-by-keep-last.md) | Reordering correction is ignored by keep last | open |
+| [568](bug-568-rebuild-correction-takes-two-versions.md) | Rebuild correction takes two versions | open |
+| [569](bug-569-csv-with-other-quoting-is-sorted-twice.md) | CSV with other quoting is sorted twice | open |
+| [570](bug-570-grown-copy-beyond-31-partitions-is-sorted-again.md) | Grown copy beyond 31 partitions is sorted again | open |
+| [571](bug-571-grown-and-corrected-copy-is-sorted-again.md) | Grown and corrected copy is sorted again | open |
+| [572](bug-572-copy-of-source-with-few-samples-is-sorted-again.md) | Copy of source with few samples is sorted again | open |
+| [573](bug-573-unrelated-delivery-ends-omitted-entry.md) | Unrelated delivery ends omitted entry | open |
+| [574](bug-574-removed-late-file-leaves-no-trace.md) | Removed late file leaves no trace | open |
+| [575](bug-575-undeclared-move-of-undated-input-keeps-old-records.md) | Undeclared move of undated input keeps old records | open |
+| [576](bug-576-delivery-to-former-input-is-not-reported.md) | Delivery to former input is not reported | open |
+| [577](bug-577-old-reader-returns-retracted-records.md) | Old reader returns retracted records | open |
+| [578](bug-578-minio-false-404-replaces-confirmed-output.md) | MinIO false 404 replaces confirmed output | open |
+| [579](bug-579-minio-restart-lets-old-leader-overwrite-log.md) | MinIO restart lets old leader overwrite log | open |
+| [580](bug-580-minio-restart-hides-log-from-reader.md) | MinIO restart hides log from reader | open |
+| [581](bug-581-minio-quorum-loss-omits-intact-file.md) | MinIO quorum loss omits intact file | open |
+| [582](bug-582-output-is-published-beneath-unused-mount.md) | Output is published beneath unused mount | open |
+| [583](bug-583-absent-mount-gets-new-state.md) | Absent mount gets new state | open |
+| [584](bug-584-delayed-put-replaces-manifest-or-segment.md) | Delayed PUT replaces manifest or segment | open |
+| [585](bug-585-run-cleanup-follows-link-of-another-user.md) | Run cleanup follows link of another user | open |
+| [586](bug-586-run-storage-writes-runs-for-another-user.md) | Run storage writes runs for another user | open |
+| [587](bug-587-changed-input-admits-files-that-a-submission-refuses.md) | Changed input admits files that a submission refuses | open |
+| [588](bug-588-attached-command-publishes-its-excluded-file.md) | Attached command publishes its excluded file | open |
+| [589](bug-589-late-csv-with-other-columns-replaces-failed-job.md) | Late CSV with other columns replaces failed job | open |
+| [590](bug-590-csv-job-without-columns-omits-valid-file.md) | CSV job without columns omits valid file | open |
+| [591](bug-591-long-header-gives-unreadable-manifest.md) | Long header gives unreadable manifest | open |
+| [592](bug-592-restored-state-publishes-cancelled-job.md) | Restored state publishes cancelled job | open |
+| [593](bug-593-restored-option-lost-when-epoch-is-raised.md) | Restored option lost when epoch is raised | open |
+| [594](bug-594-undeclared-restore-publishes-cancelled-job.md) | Undeclared restore publishes cancelled job | open |
+| [595](bug-595-cancel-confirms-published-job.md) | Cancel confirms published job | open |
+| [596](bug-596-table-filter-loses-rows-at-null-value.md) | Table filter loses rows at null value | open |
+| [597](bug-597-filter-on-record-column-seeks-member.md) | Filter on record column seeks member | open |
+| [598](bug-598-checksum-file-beside-named-link-is-ignored.md) | Checksum file beside named link is ignored | open |
+| [599](bug-599-unlistable-directory-ignores-checksum-files.md) | Unlistable directory ignores checksum files | open |
+| [600](bug-600-unreadable-checksum-file-is-ignored.md) | Unreadable checksum file is ignored | open |
+| [601](bug-601-distant-or-late-checksum-file-is-not-applied.md) | Distant or late checksum file is not applied | open |
+| [602](bug-602-hadoop-and-object-checksums-are-skipped.md) | Hadoop and object checksums are skipped | open |
+| [603](bug-603-checksum-file-adds-unnamed-file.md) | Checksum file adds unnamed file | open |
+| [604](bug-604-merge-by-glob-omits-unfinished-output.md) | Merge by glob omits unfinished output | open |
+| [605](bug-605-merge-by-range-glob-omits-damaged-output.md) | Merge by range glob omits damaged output | open |
+| [606](bug-606-mistyped-json-key-collapses-unique-export.md) | Mistyped JSON key collapses unique export | open |
+| [607](bug-607-indented-lines-have-only-null-keys.md) | Indented lines have only null keys | open |
+| [608](bug-608-tsv-quotes-join-records.md) | TSV quotes join records | open |
+| [609](bug-609-repeated-csv-header-becomes-record.md) | Repeated CSV header becomes record | open |
+| [610](bug-610-change-feed-recipe-skips-the-first-night.md) | Change feed recipe skips the first night | open |
+| [611](bug-611-change-feed-repeats-json-member.md) | Change feed repeats JSON member | open |
+| [612](bug-612-change-feed-repeats-unchanged-records-of-large-key.md) | Change feed repeats unchanged records of large key | open |
+| [613](bug-613-shard-version-depends-on-partition-selection.md) | Shard version depends on partition selection | open |
+| [614](bug-614-shards-of-plain-url-mix-two-outputs.md) | Shards of plain URL mix two outputs | open |
+| [615](bug-615-shard-version-tag-is-not-pinned.md) | Shard version tag is not pinned | open |
+| [616](bug-616-csv-nul-byte-loses-arrow-rows.md) | CSV NUL byte loses Arrow rows | open |
+| [617](bug-617-batches-add-null-rows-after-two-carriage-returns.md) | Batches add null rows after two carriage returns | open |
+| [618](bug-618-batches-give-nulls-for-json-key-path.md) | Batches give nulls for JSON key path | open |
+| [619](bug-619-second-read-after-data-loss-is-empty.md) | Second read after data loss is empty | open |
+| [620](bug-620-command-attaches-to-job-that-excludes-its-refusal.md) | Command attaches to job that excludes its refusal | open |
+| [621](bug-621-continued-job-keeps-file-of-dropped-include.md) | Continued job keeps file of dropped include | open |
+| [622](bug-622-finished-job-ignores-filled-empty-file.md) | Finished job ignores filled empty file | open |
+| [623](bug-623-raised-max-bad-records-keeps-file-omitted.md) | Raised max bad records keeps file omitted | open |
+| [624](bug-624-continued-job-keeps-repaired-file-omitted.md) | Continued job keeps repaired file omitted | open |
+| [625](bug-625-repeat-without-max-bad-files-reports-success.md) | Repeat without max bad files reports success | open |
+| [626](bug-626-continued-merge-keeps-outdated-warnings.md) | Continued merge keeps outdated warnings | open |
+| [627](bug-627-repeated-merge-drops-inherited-late-files.md) | Repeated merge drops inherited late files | open |
+| [628](bug-628-merge-reports-repaired-file-as-omitted.md) | Merge reports repaired file as omitted | open |
+| [629](bug-629-default-record-size-joins-shorter-records.md) | Default record size joins shorter records | open |
+| [630](bug-630-upload-gap-is-sorted-on-fuse.md) | Upload gap is sorted on FUSE | open |
+| [631](bug-631-empty-object-hides-directory-on-minio.md) | Empty object hides directory on MinIO | open |
+| [632](bug-632-listing-cache-hides-new-file.md) | Listing cache hides new file | open |
+| [633](bug-633-reader-denied-the-log-misses-late-output.md) | Reader denied the log misses late output | open |
+| [634](bug-634-export-ignores-unique-in-config.md) | Export ignores unique in config | open |
+| [635](bug-635-unique-keeps-both-paddings-of-one-value.md) | Unique keeps both paddings of one value | open |
+| [636](bug-636-verify-does-not-check-deduplicated-records.md) | Verify does not check deduplicated records | open |
+| [637](bug-637-waiting-client-resubmits-cancelled-job.md) | Waiting client resubmits cancelled job | open |
+| [638](bug-638-key-list-reopens-standard-input.md) | Key list reopens standard input | open |
+| [639](bug-639-remote-path-like-a-time-becomes-a-directory.md) | Remote path like a time becomes a directory | open |
+| [640](bug-640-old-leader-writes-manifest-into-deleted-output.md) | Old leader writes manifest into deleted output | open |
+| [641](bug-641-dataset-log-reveals-records-of-restricted-night.md) | Dataset log reveals records of restricted night | open |
+| [642](bug-642-http-token-reveals-records.md) | HTTP token reveals records | open |
+| [643](bug-643-cluster-logs-reveal-records.md) | Cluster logs reveal records | open |
+| [644](bug-644-rebuild-publishes-restricted-night-for-all.md) | Rebuild publishes restricted night for all | open |
+| [645](bug-645-sync-writes-outside-the-root-for-edited-job-id.md) | Sync writes outside the root for edited job id | open |
+| [646](bug-646-advised-rebuild-command-is-not-quoted.md) | Advised rebuild command is not quoted | open |
+| [647](bug-647-error-prints-secret-key-of-s3-url.md) | Error prints secret key of S3 URL | open |
+| [648](bug-648-bad-record-limit-covers-joined-lines.md) | Bad record limit covers joined lines | open |
+| [649](bug-649-rejected-bytes-of-neighbour-omit-valid-records.md) | Rejected bytes of neighbour omit valid records | open |
+| [650](bug-650-long-record-aborts-workers-of-compressed-dataset.md) | Long record aborts workers of compressed dataset | open |
+| [651](bug-651-compressed-dataset-refuses-record-within-limit.md) | Compressed dataset refuses record within limit | open |
+| [652](bug-652-small-workers-fail-job-that-fits-large-worker.md) | Small workers fail job that fits large worker | open |
+| [653](bug-653-record-of-16-mib-with-long-key-is-refused.md) | Record of 16 MiB with long key is refused | open |
+| [654](bug-654-minio-restart-stops-coordinator.md) | MinIO restart stops coordinator | open |
+| [655](bug-655-deep-directory-crashes-coordinator.md) | Deep directory crashes coordinator | open |
+| [656](bug-656-directory-read-error-aborts-local-command.md) | Directory read error aborts local command | open |
+| [657](bug-657-restart-fails-sort-of-retracted-records.md) | Restart fails sort of retracted records | open |
+| [658](bug-658-stopped-rebuild-fails-forever-after-another-correction.md) | Stopped rebuild fails forever after another correction | open |
+| [659](bug-659-repeat-with-skipped-copy-and-expected-count-is-refused.md) | Repeat with skipped copy and expected count is refused | open |
+| [660](bug-660-late-file-of-other-format-refuses-repeat.md) | Late file of other format refuses repeat | open |
+| [661](bug-661-overlapping-drains-upload-no-runs.md) | Overlapping drains upload no runs | open |
+| [662](bug-662-discard-runs-waits-for-running-job.md) | Discard runs waits for running job | open |
+| [663](bug-663-restart-forgets-discard-runs.md) | Restart forgets discard runs | open |
+| [664](bug-664-drain-deletes-runs-of-job-without-cuts.md) | Drain deletes runs of job without cuts | open |
+| [665](bug-665-drain-deletes-runs-of-another-cluster.md) | Drain deletes runs of another cluster | open |
+| [666](bug-666-drain-refuses-live-worker-after-restart.md) | Drain refuses live worker after restart | open |
+| [667](bug-667-urgent-jobs-starve-long-map.md) | Urgent jobs starve long map | open |
+| [668](bug-668-watch-starves-sync-of-large-partition.md) | Watch starves sync of large partition | open |
+| [669](bug-669-crashing-worker-blocks-job-with-bad-file.md) | Crashing worker blocks job with bad file | open |
+| [670](bug-670-restarts-hide-blocked-reason.md) | Restarts hide blocked reason | open |
+| [671](bug-671-packet-loss-reruns-intact-maps.md) | Packet loss reruns intact maps | open |
+| [672](bug-672-slowdown-exceeds-rerun-budget.md) | Slowdown exceeds rerun budget | open |
+| [673](bug-673-large-stream-stays-on-slow-worker.md) | Large stream stays on slow worker | open |
+| [674](bug-674-restart-stops-spreading-of-runs.md) | Restart stops spreading of runs | open |
+| [675](bug-675-checksum-file-with-deep-path-hangs-sync.md) | Checksum file with deep path hangs sync | open |
+| [676](bug-676-unreadable-segment-blocks-all-jobs.md) | Unreadable segment blocks all jobs | open |
+| [677](bug-677-submit-waits-for-failed-job.md) | Submit waits for failed job | open |
+| [678](bug-678-cut-log-put-stalls-takeover.md) | Cut log PUT stalls takeover | open |
+| [679](bug-679-slow-log-write-hides-leader.md) | Slow log write hides leader | open |
+| [680](bug-680-damaged-source-table-stops-syncs.md) | Damaged source table stops syncs | open |
+| [681](bug-681-unknown-commit-blocks-later-partitions.md) | Unknown commit blocks later partitions | open |
+| [682](bug-682-refused-name-keeps-late-files-pending.md) | Refused name keeps late files pending | open |
+| [683](bug-683-overlapping-corrections-stay-refused.md) | Overlapping corrections stay refused | open |
+| [684](bug-684-night-with-only-a-header-fails-every-sync.md) | Night with only a header fails every sync | open |
+| [685](bug-685-copy-with-other-line-ends-stays-pending.md) | Copy with other line ends stays pending | open |
+| [686](bug-686-stream-outlives-every-worker.md) | Stream outlives every worker | open |
+| [687](bug-687-clock-jump-expires-jobs.md) | Clock jump expires jobs | open |
+| [688](bug-688-failed-job-loses-runs-early.md) | Failed job loses runs early | open |
+| [689](bug-689-lower-memory-writes-ranges-again.md) | Lower memory writes ranges again | open |
+| [690](bug-690-lost-run-costs-whole-split.md) | Lost run costs whole split | open |
+| [691](bug-691-simulator-seeds-exceed-rerun-budget.md) | Simulator seeds exceed rerun budget | open |
+| [692](bug-692-prepared-night-without-files-loses-runs.md) | Prepared night without files loses runs | open |
+| [693](bug-693-flapping-scratch-costs-reruns.md) | Flapping scratch costs reruns | open |
+| [694](bug-694-stored-run-read-blocks-serving-thread.md) | Stored run read blocks serving thread | open |
+| [695](bug-695-unreadable-run-storage-fails-job.md) | Unreadable run storage fails job | open |
+| [696](bug-696-rebalancing-many-ranges-does-not-end.md) | Rebalancing many ranges does not end | open |
+| [697](bug-697-nested-csv-repairs-splits-one-at-a-time.md) | Nested CSV repairs splits one at a time | open |
+| [698](bug-698-frequent-key-goes-to-one-reducer.md) | Frequent key goes to one reducer | open |
+| [699](bug-699-indivisible-range-uploads-parts-below-s3-minimum.md) | Indivisible range uploads parts below S3 minimum | open |
+| [700](bug-700-ranges-exceed-balance-bound.md) | Ranges exceed balance bound | open |
+| [701](bug-701-small-gzip-files-exceed-worker-memory.md) | Small gzip files exceed worker memory | open |
+| [702](bug-702-merged-text-read-exceeds-memory.md) | Merged text read exceeds memory | open |
+| [703](bug-703-stored-text-runs-exceed-worker-memory.md) | Stored text runs exceed worker memory | open |
+| [704](bug-704-large-text-records-exceed-small-worker-memory.md) | Large text records exceed small worker memory | open |
+| [705](bug-705-text-batch-exceeds-size-limit.md) | Text batch exceeds size limit | open |
+| [706](bug-706-read-exceeds-its-memory.md) | Read exceeds its memory | open |
+| [707](bug-707-keep-last-exceeds-worker-memory.md) | Keep last exceeds worker memory | open |
+| [708](bug-708-equal-files-take-quadratic-coordinator-memory.md) | Equal files take quadratic coordinator memory | open |
+| [709](bug-709-wide-csv-header-exceeds-worker-memory.md) | Wide CSV header exceeds worker memory | open |
+| [710](bug-710-text-needs-more-scratch-than-documented.md) | Text needs more scratch than documented | open |
+| [711](bug-711-more-scratch-fails-a-text-sort.md) | More scratch fails a text sort | open |
+| [712](bug-712-documented-scratch-is-too-small.md) | Documented scratch is too small | open |
+| [713](bug-713-vacuum-cannot-free-full-disk.md) | Vacuum cannot free full disk | open |
+| [714](bug-714-continued-job-keeps-discarded-ranges.md) | Continued job keeps discarded ranges | open |
+| [715](bug-715-compressed-json-taken-for-description.md) | Compressed JSON taken for description | open |
+| [716](bug-716-timestamp-zone-after-space-refused.md) | Timestamp zone after space refused | open |
+| [717](bug-717-unpaired-surrogate-refused-without-cause.md) | Unpaired surrogate refused without cause | open |
+| [718](bug-718-plain-zstd-before-seekable-file-is-called-corrupt.md) | Plain zstd before seekable file is called corrupt | open |
+| [719](bug-719-touch-during-read-raises-data-loss.md) | Touch during read raises data loss | open |
+| [720](bug-720-gateway-404-fails-standalone-read.md) | Gateway 404 fails standalone read | open |
+| [721](bug-721-random-small-file-is-refused-for-a-period.md) | Random small file is refused for a period | open |
+| [722](bug-722-two-record-kinds-are-refused.md) | Two record kinds are refused | open |
+| [723](bug-723-regular-valid-files-are-refused.md) | Regular valid files are refused | open |
+| [724](bug-724-complete-sparse-file-is-refused.md) | Complete sparse file is refused | open |
+| [725](bug-725-valid-csv-is-bad-after-100-bad-files.md) | Valid CSV is bad after 100 bad files | open |
+| [726](bug-726-queued-csv-preparation-refuses-its-command.md) | Queued CSV preparation refuses its command | open |
+| [727](bug-727-max-bad-files-depends-on-split-count.md) | Max bad files depends on split count | open |
+| [728](bug-728-change-feed-fails-after-rebuild.md) | Change feed fails after rebuild | open |
+| [729](bug-729-tag-with-private-umask-blocks-the-dataset.md) | Tag with private umask blocks the dataset | open |
+| [730](bug-730-arrow-read-fails-on-windows-1252-csv.md) | Arrow read fails on Windows 1252 CSV | open |
+| [731](bug-731-duckdb-fails-on-unnamed-csv-columns.md) | DuckDB fails on unnamed CSV columns | open |
+| [732](bug-732-table-scan-fails-on-infinite-date-literal.md) | Table scan fails on infinite date literal | open |
+| [733](bug-733-upgrade-refuses-series-in-subdirectory.md) | Upgrade refuses series in subdirectory | open |
+| [734](bug-734-dataset-init-adopts-backup-instead-of-night.md) | Dataset init adopts backup instead of night | open |
+| [735](bug-735-nightly-refuses-running-job-of-1.3.md) | Nightly refuses running job of 1.3 | open |
+| [736](bug-736-repeated-sync-waits-for-own-transaction.md) | Repeated sync waits for own transaction | open |
+| [737](bug-737-slow-submission-loses-its-transaction.md) | Slow submission loses its transaction | open |
+| [738](bug-738-mount-point-is-taken-for-deleted-dataset.md) | Mount point is taken for deleted dataset | open |
+| [739](bug-739-export-refuses-absent-key-field.md) | Export refuses absent key field | open |
+| [740](bug-740-some-outputs-cannot-be-compacted.md) | Some outputs cannot be compacted | open |
+| [741](bug-741-exports-of-moved-dataset-are-refused-together.md) | Exports of moved dataset are refused together | open |
+| [742](bug-742-long-s3-prefix-fails-at-the-commit.md) | Long S3 prefix fails at the commit | open |
+| [743](bug-743-verify-of-export-fails-for-source-kept-by-alias.md) | Verify of export fails for source kept by alias | open |
+| [744](bug-744-verify-fails-for-swapped-files-of-release-1-0.md) | Verify fails for swapped files of release 1.0 | open |
+| [745](bug-745-first-status-after-idle-period-is-stale.md) | First status after idle period is stale | open |
+| [746](bug-746-dataset-without-job-raises-no-alert.md) | Dataset without job raises no alert | open |
+| [747](bug-747-deleted-dataset-keeps-its-alert.md) | Deleted dataset keeps its alert | open |
+| [748](bug-748-container-image-trusts-no-certificate-authority.md) | Container image trusts no certificate authority | open |
+| [749](bug-749-container-image-cannot-run-sort.md) | Container image cannot run sort | open |
+| [750](bug-750-zstd-output-has-single-symbol-fse-table.md) | Zstd output has single symbol FSE table | open |
+| [751](bug-751-live-backup-lacks-source-table.md) | Live backup lacks source table | open |
+| [752](bug-752-lost-entries-cannot-be-given-up-at-checkpoint.md) | Lost entries cannot be given up at checkpoint | open |
+| [753](bug-753-late-output-unbalances-shards.md) | Late output unbalances shards | open |
+| [754](bug-754-output-files-lack-group-of-prepared-directory.md) | Output files lack group of prepared directory | open |
+| [755](bug-755-full-disk-reports-published-sort-as-failed.md) | Full disk reports published sort as failed | open |
+| [756](bug-756-submit-exits-1-for-prepared-job-after-restore.md) | Submit exits 1 for prepared job after restore | open |
+| [757](bug-757-page-omits-rejected-record-counts.md) | Page omits rejected record counts | open |
+| [758](bug-758-narrow-page-cuts-off-refusal.md) | Narrow page cuts off refusal | open |
+| [759](bug-759-second-dataset-links-to-first.md) | Second dataset links to first | open |
+| [760](bug-760-slow-listing-reports-outage.md) | Slow listing reports outage | open |
+| [761](bug-761-reducer-of-retracted-records-looks-stalled.md) | Reducer of retracted records looks stalled | open |
+| [762](bug-762-advice-omits-max-bad-records.md) | Advice omits max bad records | open |
+| [763](bug-763-size-error-omits-line-end.md) | Size error omits line end | open |
+| [764](bug-764-export-advises-unknown-columns-option.md) | Export advises unknown columns option | open |
+| [765](bug-765-compressed-output-inside-glob-is-accepted.md) | Compressed output inside glob is accepted | open |
+| [766](bug-766-find-outputs-returns-absent-root.md) | Find outputs returns absent root | open |
+| [767](bug-767-linked-file-cannot-be-withdrawn-by-its-url.md) | Linked file cannot be withdrawn by its URL | open |
+| [768](bug-768-aws-settings-are-not-applied.md) | AWS settings are not applied | open |
+| [769](bug-769-removed-copy-is-not-listed.md) | Removed copy is not listed | open |
+| [770](bug-770-continued-csv-job-keeps-other-header.md) | Continued CSV job keeps other header | open |
+| [771](bug-771-leftover-files-are-never-deleted.md) | Leftover files are never deleted | open |
+| [772](bug-772-sync-samples-previous-night.md) | Sync samples previous night | open |
+| [773](bug-773-export-requests-every-range.md) | Export requests every range | open |
+| [774](bug-774-long-record-makes-export-shuffle.md) | Long record makes export shuffle | open |
+| [775](bug-775-long-record-multiplies-rebalancing-rounds.md) | Long record multiplies rebalancing rounds | open |
+| [776](bug-776-small-worker-merge-rereads-input.md) | Small worker merge rereads input | open |
+| [777](bug-777-merge-reads-serially.md) | Merge reads serially | open |
+| [778](bug-778-mass-worker-loss-repeats-maps.md) | Mass worker loss repeats maps | open |
+| [779](bug-779-text-runs-store-key-twice.md) | Text runs store key twice | open |
+| [780](bug-780-sync-makes-many-serial-round-trips.md) | Sync makes many serial round trips | open |
+| [781](bug-781-checkpoints-take-quadratic-space.md) | Checkpoints take quadratic space | open |
+| [782](bug-782-withdraw-takes-quadratic-time.md) | Withdraw takes quadratic time | open |
+| [783](bug-783-scheduler-event-blocks-coordinator.md) | Scheduler event blocks coordinator | open |
+| [784](bug-784-downgrade-to-1.0-deletes-checksum-files.md) | Downgrade to 1.0 deletes checksum files | open |
+| [785](bug-785-copy-of-unrecorded-old-source-is-sorted-again.md) | Copy of unrecorded old source is sorted again | open |
+| [786](bug-786-restored-log-loses-changes-silently.md) | Restored log loses changes silently | open |
+| [787](bug-787-correction-in-undated-input-is-added-to-original.md) | Correction in undated input is added to original | open |
+| [788](bug-788-file-cut-between-records-is-accepted.md) | File cut between records is accepted | open |
+| [789](bug-789-csv-cut-in-last-field-is-accepted.md) | CSV cut in last field is accepted | open |
+| [790](bug-790-stream-cut-between-frames-is-accepted.md) | Stream cut between frames is accepted | open |
+| [791](bug-791-last-record-of-stalled-upload-has-zeros.md) | Last record of stalled upload has zeros | open |
+| [792](bug-792-small-original-inside-large-file-is-sorted-twice.md) | Small original inside large file is sorted twice | open |
+| [793](bug-793-files-that-share-half-are-both-sorted.md) | Files that share half are both sorted | open |
+| [794](bug-794-wrong-record-size-is-accepted.md) | Wrong record size is accepted | open |
+| [795](bug-795-object-hides-files-below-its-name.md) | Object hides files below its name | open |
+| [796](bug-796-stalled-overwrite-mixes-two-versions.md) | Stalled overwrite mixes two versions | open |
+| [797](bug-797-missed-night-is-sorted-into-padded-month.md) | Missed night is sorted into padded month | open |
+| [798](bug-798-second-series-disables-expected-count.md) | Second series disables expected count | open |
+| [799](bug-799-acknowledged-copy-blocks-small-correction.md) | Acknowledged copy blocks small correction | open |
+| [800](bug-800-declared-move-leaves-pending-entry-at-old-url.md) | Declared move leaves pending entry at old URL | open |

@@ -3,6 +3,7 @@
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 export repository
+cache_directory=$HOME/.cache/rangesort-checks
 
 # In 'A|B', A is the name on Debian 12 and B the name on Ubuntu 24.04.
 build_packages=(
@@ -13,7 +14,7 @@ build_packages=(
 )
 test_packages=(
   libgtest-dev libgmock-dev dpkg-dev faketime file git iproute2 openssl procps strace systemd
-  bindfs e2fsprogs fuse3 openssh-sftp-server sshfs xfsprogs
+  bindfs btrfs-progs e2fsprogs fuse3 nftables openssh-sftp-server sshfs tzdata xfsprogs
   'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
   python3-pytest python3-yaml python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
@@ -93,6 +94,43 @@ install_arrow_python() {
     echo "warning: micromamba is not on PATH: the tests that need pyarrow will be skipped"
     export RANGESORT_TEST_SKIP_ARROW=1
   fi
+}
+
+# Installs DuckDB and MinIO's client, which some scripts of tests/reproductions use.
+install_reproduction_tools() {
+  local prefix=$cache_directory/reproduction-tools
+  [[ -z ${RANGESORT_TEST_SKIP_ARROW:-} && ! -e $prefix/.complete ]] || return 0
+  echo "Installing DuckDB from conda-forge into $prefix"
+  rm -rf "$prefix"
+  micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge python=3.11 \
+    pyarrow=25.0.0 python-duckdb=1.5.1 numpy python-xxhash zstandard boto3 minio-client
+  touch "$prefix/.complete"
+}
+
+# Builds the earlier releases whose data the tests continue, once for each commit, and links them as
+# $cache_directory/releases/VERSION.
+install_earlier_releases() {
+  local release commit program directory
+  mkdir -p "$cache_directory/releases"
+  for release in 1.0:cf90d87 1.3:4a1a11f 2.0:85e130f; do
+    commit=${release#*:}
+    program=$cache_directory/releases/$commit
+    if [[ ! -x $program ]]; then
+      if [[ -z ${CI:-} ]] && ! git -C "$repository" cat-file -e "$commit" 2>/dev/null; then
+        echo "warning: no git history has commit=$commit: the tests of upgrades will be skipped"
+        export RANGESORT_TEST_SKIP_RELEASES=1
+        return
+      fi
+      echo "Building release ${release%:*} as $program"
+      directory=$(mktemp -d)
+      git -C "$repository" archive "$commit" | tar --extract --directory "$directory"
+      "$directory/run.sh" --version
+      install "$directory/build/rangesort" "$program.$$"
+      mv "$program.$$" "$program"
+      rm -rf "$directory"
+    fi
+    ln -sfn "$commit" "$cache_directory/releases/${release%:*}"
+  done
 }
 
 # Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...

@@ -1,6 +1,8 @@
 """The manual's links, and the names that it and the source give for each other."""
 
 import re
+import subprocess
+import sys
 
 from support.cluster import REPOSITORY
 
@@ -45,9 +47,7 @@ def test_journal_index_lists_every_entry():
         path.name for path in index_path.parent.glob("*.md") if path != index_path}
 
 
-def test_manual_lists_the_known_issue_of_each_open_bug():
-    entries = [path.read_text() for path in REPOSITORY.glob("journal/bug-*.md")]
-    expected_lines = [re.search(r"^Known issue: (.*)", entry, re.MULTILINE)[1] for entry in entries
-                      if not re.search(r"^State: (fixed|requirement)$", entry, re.MULTILINE)]
-    page = (REPOSITORY / "docs/known-issues.md").read_text()
-    assert entries and sorted(re.findall(r"^- (.*)", page, re.MULTILINE)) == sorted(expected_lines)
+def test_known_issues_and_the_bug_index_agree_with_the_journal():
+    result = subprocess.run([sys.executable, REPOSITORY / "scripts/update_bug_lists.py", "--check"],
+                            capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, "")

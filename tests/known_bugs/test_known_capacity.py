@@ -24,7 +24,7 @@ def check_success_without_shortage(cluster, job):
     check_output(job)
 
 
-@mark_known_bug(93)
+@mark_known_bug(712)
 def test_scratch_of_the_documented_size_suffices_for_a_stream(cluster):
     records = make_random_records(500_000)
     cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))

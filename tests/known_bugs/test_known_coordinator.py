@@ -8,7 +8,7 @@ from support.records import create_job, make_records
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 
-@mark_known_bug(97)
+@mark_known_bug(714)
 @on_s3
 def test_continued_job_deletes_the_ranges_that_it_discards_on_s3(cluster, storage):
     job = create_job(storage, make_records(1000), "--ranges", 8)
@@ -22,7 +22,7 @@ def test_continued_job_deletes_the_ranges_that_it_discards_on_s3(cluster, storag
         assert old_paths.isdisjoint(storage.list_files("output"))
 
 
-@mark_known_bug(99)
+@mark_known_bug(689)
 def test_sort_keeps_a_written_range_that_exceeds_its_lower_memory(cluster):
     job = create_job(cluster.storage, make_records(400_000), "--ranges", 2)
     command = ("sort", *job.get_options(), "--workers", 1, "--threads", 1, "--memory")

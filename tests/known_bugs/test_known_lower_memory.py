@@ -6,7 +6,7 @@ from support.known_bug import expect_bug, mark_known_bug
 from support.records import create_job, make_random_records, make_records
 
 
-@mark_known_bug(99)
+@mark_known_bug(689)
 def test_sort_that_discards_its_ranges_takes_a_new_file(cluster):
     job = create_job(cluster.storage, make_records(400_000), "--ranges", 2)
     command = ("sort", *job.get_options(), "--json", "--workers", 1, "--threads", 1, "--memory")

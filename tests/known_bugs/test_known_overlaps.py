@@ -6,7 +6,7 @@ from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 
 
-@mark_known_bug(53)
+@mark_known_bug(792)
 def test_small_original_in_the_middle_of_a_much_larger_file_is_refused(cluster):
     cluster.start(1)
     tree = InputTree(cluster)

@@ -6,7 +6,7 @@ from support.known_bug import expect_bug, mark_known_bug
 from support.records import create_job
 
 
-@mark_known_bug(302)
+@mark_known_bug(722)
 def test_random_mixture_of_two_record_kinds_is_accepted(cluster, storage):
     generator = np.random.default_rng(8)
     records = generator.integers(256, size=(3000, 100), dtype=np.uint8)

@@ -12,7 +12,7 @@ from support.s3_proxy import insert_s3_proxy, make_error_action
 SEGMENT_PATTERN = r"^PUT \S*\.segment"
 
 
-@mark_known_bug(172)
+@mark_known_bug(678)
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
 def test_incomplete_put_of_a_paused_leader_does_not_delay_the_takeover(cluster, minio_server):
     cluster.reserve_standby_address()
@@ -48,7 +48,7 @@ def test_incomplete_put_of_a_paused_leader_does_not_delay_the_takeover(cluster, 
                    timeout_seconds=10)
 
 
-@mark_known_bug(79)
+@mark_known_bug(676)
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
 def test_unreadable_last_segment_does_not_block_the_next_coordinator(cluster, minio_server):
     proxy = insert_s3_proxy(cluster, minio_server)

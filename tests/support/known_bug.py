@@ -1,20 +1,29 @@
-"""Strict expected failures for the open bugs that docs/known-issues.md lists."""
+"""Strict expected failures for the bugs whose entry in journal/ says `State: open`."""
 
 import contextlib
+import re
 import subprocess
 
 import pytest
 
-from support.cluster import BINARY
+from support.cluster import BINARY, REPOSITORY
 
 
 class KnownBugError(AssertionError):
     """The assertion that describes an open bug failed."""
 
 
+def is_bug_open(bug_number):
+    [path] = REPOSITORY.glob(f"journal/bug-{bug_number:03}-*.md")
+    state = re.search(r"^State: (.*)", path.read_text(), re.MULTILINE)[1]
+    assert state in ("open", "fixed"), f"path={path} has state={state!r}"
+    return state == "open"
+
+
 def mark_known_bug(bug_number):
-    """Returns the marker of a test that must fail, and only inside expect_bug()."""
-    return pytest.mark.xfail(strict=True, raises=KnownBugError,
+    """Returns the marker of a test that must fail while the bug is open, and only inside
+    expect_bug(). Once the bug is fixed, the test must pass."""
+    return pytest.mark.xfail(is_bug_open(bug_number), strict=True, raises=KnownBugError,
                              reason=f"journal/bug-{bug_number:03}-*.md")
 
 
