@@ -558,7 +558,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [654](bug-654-minio-restart-stops-coordinator.md) | MinIO restart stops coordinator | open |
 | [655](bug-655-deep-directory-crashes-coordinator.md) | Deep directory crashes coordinator | open |
 | [656](bug-656-directory-read-error-aborts-local-command.md) | Directory read error aborts local command | open |
-| [657](bug-657-restart-fails-sort-of-retracted-records.md) | Restart fails sort of retracted records | open |
+| [657](bug-657-restart-fails-sort-of-retracted-records.md) | Restart fails sort of retracted records | fixed |
 | [658](bug-658-stopped-rebuild-fails-forever-after-another-correction.md) | Stopped rebuild fails forever after another correction | open |
 | [659](bug-659-repeat-with-skipped-copy-and-expected-count-is-refused.md) | Repeat with skipped copy and expected count is refused | open |
 | [660](bug-660-late-file-of-other-format-refuses-repeat.md) | Late file of other format refuses repeat | open |
