@@ -1,14 +1,26 @@
 # Bug 705: text batch exceeds size limit
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Memory bounds
-
-Known issue: With short CSV fields, a batch of `read_batches` has up to 32 MiB instead of the promised 8.
-
 Found in release 2.0 by the model tester "clients".
+
+## Symptom
+
+With short CSV fields, a batch of `read_batches` has up to 32 MiB instead of the promised 8.
+
+## Cause
+
+The limit applied to the text, and Arrow adds four bytes for each field.
+
+## Fix
+
+A batch is halved until it is within the limit, or has one row.
+
+## Cost
+
+None; slices copy nothing.
 
 ## Tests
 

@@ -1,14 +1,27 @@
 # Bug 731: DuckDB fails on unnamed CSV columns
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Arrow readers in Python
-
-Known issue: The DuckDB recipe fails on CSV with two unnamed or equally named columns, even if the query uses neither.
-
 Found in release 2.0 by the model tester "user".
+
+## Symptom
+
+The DuckDB recipe fails on CSV with two unnamed or equally named columns, even if the query uses
+neither.
+
+## Cause
+
+Arrow's scanner selects columns by name.
+
+## Fix
+
+`open_table` gives a repeated name a suffix such as `_1`.
+
+## Cost
+
+None.
 
 ## Tests
 

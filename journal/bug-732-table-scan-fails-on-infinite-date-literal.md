@@ -1,14 +1,26 @@
 # Bug 732: table scan fails on infinite date literal
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Filters in Python
-
-Known issue: A DuckDB filter with the date `'infinity'` fails the scan with `OverflowError`.
-
 Found in release 2.0 by the model tester "specs".
+
+## Symptom
+
+A DuckDB filter with the date `'infinity'` fails the scan with `OverflowError`.
+
+## Cause
+
+Literals were converted outside the `try` that skips those of other columns.
+
+## Fix
+
+Each is converted inside it.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -79,7 +79,27 @@ def export_batches(schema: pyarrow.Schema,
 
     generator = generate_batches()
     _generators.add(generator)
-    return pyarrow.RecordBatchReader.from_batches(schema, generator)
+    return pyarrow.RecordBatchReader.from_batches(schema, _BatchIterator(generator))
+
+
+class _BatchIterator:
+    """Repeats the exception of a generator, which would then look complete."""
+
+    def __init__(self, generator: Batches) -> None:
+        self._generator = generator
+        self._error: BaseException | None = None
+
+    def __iter__(self) -> "_BatchIterator":
+        return self
+
+    def __next__(self) -> pyarrow.RecordBatch:
+        if self._error is not None:
+            raise self._error
+        try:
+            return next(self._generator)
+        except BaseException as error:
+            self._error = error
+            raise
 
 
 def _get_type(field: Field) -> pyarrow.DataType:

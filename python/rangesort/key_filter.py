@@ -2,7 +2,7 @@
 
 import dataclasses
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import pyarrow
@@ -35,17 +35,19 @@ class KeyColumn:
         """Whether `value`, as a key, selects the rows that have it."""
         if self.field_bytes is not None and isinstance(value, str):
             return 0 < len(value.encode()) <= self.field_bytes and "\\" not in value
-        return not isinstance(value, str) or (
-            value not in ("", self.null_text) and "\0" not in value and "\n" not in value)
+        if self.null_text is None:
+            return True
+        text = str(value)  # As the program gets it, which may take it for null or for a line end.
+        return text not in ("", self.null_text) and not set("\0\r\n").intersection(text)
 
-    def find_start(self, value: Value) -> Value | None:
-        """Returns a `from_key` for the rows from `value` on."""
+    def find_start(self, value: Value) -> Value:
+        """Returns a `from_key` for the rows from `value` on, if it passes is_key."""
         if self.field_bytes is not None and isinstance(value, str):
-            value = _get_ordered_prefix(value)[:self.field_bytes]
-        return value if self.is_key(value) else None
+            return _get_ordered_prefix(value)[:self.field_bytes]
+        return value
 
     def find_end(self, value: Value, value_type: pyarrow.DataType) -> Value | None:
-        """Returns a `to_key` for the rows up to and with `value`."""
+        """Returns a `to_key` for the rows up to and with `value`, if it passes is_key."""
         if isinstance(value, int):
             value_bits = value_type.bit_width - pyarrow.types.is_signed_integer(value_type)
             return value + 1 if value + 1 < 2**value_bits else None
@@ -53,7 +55,7 @@ class KeyColumn:
             prefix = value.rstrip(b"\xff")
             return prefix[:-1] + bytes([prefix[-1] + 1]) if prefix else None
         if self.field_bytes is None:
-            return value + "\1" if self.is_key(value) and self.is_key(value + "\1") else None
+            return value + "\1"
         start = _get_ordered_prefix(value)[:self.field_bytes]
         return start[:-1] + chr(ord(start[-1]) + 1) if start else None
 
@@ -68,12 +70,15 @@ def find_fixed_column(key_field: Field, table_field: Field) -> KeyColumn | None:
                      key_field.length if table_field.type == "text" else None)
 
 
-def find_text_column(text_format: TextFormat, schema: pyarrow.Schema) -> KeyColumn | None:
+def find_text_column(text_format: TextFormat, schema: pyarrow.Schema,
+                     member_names: Collection[str]) -> KeyColumn | None:
+    """Only the columns in `member_names` have the values of JSON members."""
     field = text_format.key_fields[0]
     name = "line" if text_format.has_line_key else field.name
     if field.column_index is not None and text_format.has_columns:
         name = schema.names[field.column_index]
-    elif not text_format.has_line_key and not (text_format.name == "jsonl" and name.isidentifier()):
+    elif not text_format.has_line_key and not (
+            text_format.name == "jsonl" and name.isidentifier() and name in member_names):
         return None
     if schema.names.count(name) != 1:
         return None
@@ -108,12 +113,13 @@ def find_selection(expression: pyarrow.dataset.Expression, schema: pyarrow.Schem
         return {"key_list": [literals[index // 2] for index in indexes]}
     if column.is_descending:
         return {}
-    bounds = {}
+    bounds: dict[str, Value | None] = {}
     if indexes[0] > 0:
         bounds["from_key"] = column.find_start(literals[(indexes[0] - 1) // 2])
     if indexes[-1] < len(parts) - 1:
         bounds["to_key"] = column.find_end(literals[indexes[-1] // 2], value_type)
-    return {name: bound for name, bound in bounds.items() if bound is not None}
+    return {name: bound for name, bound in bounds.items()
+            if bound is not None and column.is_key(bound)}
 
 
 def _get_ordered_prefix(text: str) -> str:
@@ -129,9 +135,9 @@ def _list_literals(expression: pyarrow.dataset.Expression,
     for values in pyarrow.ipc.open_file(content).get_batch(0).columns:
         if pyarrow.types.is_struct(values.type) and values.type.get_field_index("value_set") >= 0:
             values = values.field("value_set").flatten()
-        for value in values.to_pylist():
+        for value in values:
             try:
-                literals.add(pyarrow.scalar(value, value_type).as_py())
+                literals.add(pyarrow.scalar(value.as_py(), value_type).as_py())
             except (pyarrow.ArrowException, OverflowError, TypeError, ValueError):
                 pass  # It is compared with another column.
     return sorted(literals - {None})

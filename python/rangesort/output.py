@@ -221,7 +221,7 @@ class SortedOutput:
             if columns is not None:
                 raise ValueError(f"columns does not apply to format={self._text.name}")
             _, chunks = self._start_read(selection, (), has_changes)
-            return make_text_reader(self._text, column_types, chunks, has_changes)
+            return make_text_reader(self._text, column_types, chunks, has_changes, MAX_ARRAY_BYTES)
         if column_types is not None:
             raise ValueError("column_types does not apply to records of fixed width: use columns")
         fields, chunks = self._start_table_read(selection, columns)
@@ -249,7 +249,7 @@ class SortedOutput:
             from rangesort.key_filter import find_fixed_column, find_text_column
 
             if self._text:
-                return find_text_column(self._text, schema)
+                return find_text_column(self._text, schema, column_types or ())
             fields, _ = self._start_table_read(_Selection(key_list=[]), columns)
             return find_fixed_column(self._key_fields[0], fields[0])
 

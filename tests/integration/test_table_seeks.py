@@ -100,3 +100,43 @@ def test_seek_in_csv_keeps_nulls_and_signed_integers(cluster):
     cluster.run_command("submit", *cluster.get_coordinator_option(), "--key", "number:int",
                         "--input", cluster.storage.get_url("signed.csv"), "--output", url)
     assert run_scans(cluster, url, "number", "[scan(key == 7), scan(key < 0)]") == [[2, 2], [1, 1]]
+
+
+def make_value(generator, key_type, null):
+    if key_type == "int":
+        return generator.choice(["{}", "{:+03d}", " {} "]).format(generator.randint(-3, 3))
+    return generator.choice([null, null + "\1", null[:-1], "null"]) + "".join(
+        generator.choices('A0a,"é\\ \r\n\0\1', k=generator.choice([0, 0, 1, 2])))
+
+
+@pytest.mark.parametrize("null", ["", "0", "-1", "NA"])
+@pytest.mark.parametrize("order", ["", ":desc", ":nulls-first", ":desc:nulls-first"])
+@pytest.mark.parametrize("key_type", ["int", "text"])
+def test_every_seek_in_csv_equals_a_full_scan(cluster, key_type, order, null):
+    generator = random.Random(f"{key_type}{order}{null}")
+    values = ["", null, *(make_value(generator, key_type, null) for _ in range(150))]
+    cluster.storage.write_file("a.csv", ("k,v\n" + "".join(
+        '"{}",{}\n'.format(value.replace('"', '""'), index + 1)
+        for index, value in enumerate(values))).encode())
+    url = cluster.storage.get_url("output")
+    cluster.start(1)
+    cluster.run_command("submit", *cluster.get_coordinator_option(), "--ranges", 3,
+                        "--key", f"k:{key_type}{order}", *([f"--null={null}"] if null else []),
+                        "--input", cluster.storage.get_url("a.csv"), "--output", url)
+    literals = list(range(-3, 3)) if key_type == "int" else [null, *generator.sample(values, 9)]
+    point = 2 if key_type == "int" else "null"
+    failures, pair, (row_count, read_count) = run_scans(
+        cluster, url, "k", f"[compare_with_all({literals!r}), scan(key.isin({literals[2:4]!r})), "
+                           f"scan(key == {point!r})]")
+    assert failures == [] and pair is not None and 0 < row_count == read_count
+
+
+@pytest.mark.parametrize("name", ["record", "k"])
+def test_filter_on_whole_json_lines_does_not_seek_in_a_member(cluster, name):
+    cluster.storage.write_file("a.jsonl", "".join(
+        f'{{"{name}":"v{index}"}}\n' for index in range(50)).encode())
+    url = cluster.storage.get_url("output")
+    cluster.start(1)
+    cluster.run_command("submit", *cluster.get_coordinator_option(), "--key", name,
+                        "--input", cluster.storage.get_url("a.jsonl"), "--output", url)
+    assert run_scans(cluster, url, "record", "scan(key >= '{')") == [50, 50]

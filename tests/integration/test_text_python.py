@@ -90,3 +90,51 @@ def test_batches_of_lines(cluster, storage):
         .read_all().to_pydict()]""") == [{"line": ["", "a,b", "b"]}, {"line": ["62", "ff"]}]
     assert "name=other" in evaluate_expression(
         cluster, url, "output.read_batches(column_types={'other': pyarrow.int8()})")
+
+
+@pytest.mark.parametrize("column_count", [1, 3])
+@pytest.mark.parametrize("terminator", [b"\n", b"\r\n", b"\r\r\n"])
+@pytest.mark.parametrize("alphabet", [b'ab ,"\r\n', b'ab,"\n\0', b'a,"\0\xfc\xfd\xfe\xff'])
+def test_arrow_has_the_rows_of_read(cluster, storage, alphabet, terminator, column_count):
+    generator = random.Random(alphabet + terminator)
+
+    def make_value(index):
+        # The first key field must be UTF-8. Arrow scans long fields in another way.
+        letters = alphabet if index > 0 else bytes(byte for byte in alphabet if byte < 128)
+        return (b"x" * generator.randrange(30) +
+                bytes(generator.choices(letters, k=generator.randrange(4))))
+
+    rows = [list(map(make_value, range(column_count))) for _ in range(30_000)]
+    records = [b",".join(b'"%b"' % value.replace(b'"', b'""') for value in row) + terminator
+               for row in rows]
+    header = b"k,v,w"[:2 * column_count - 1] + terminator
+    url = sort_content(cluster, storage, "a.csv", header + b"".join(records), "--key", "k")
+    rows_by_record = dict(zip(records, rows))
+    expected = [[value.decode(errors="backslashreplace") or None
+                 for value in rows_by_record[record]]
+                for record in rangesort.SortedOutput(url).read_records()]
+    assert len(expected) == len(rows) and expected == evaluate_expression(
+        cluster, url,
+        "[list(row.values()) for row in output.read_batches().read_all().to_pylist()]")
+
+
+def test_first_key_that_is_not_utf8_names_a_type_that_reads_it(cluster, storage):
+    url = sort_content(cluster, storage, "a.csv", b"k,v\nZ\xfcrich,\0\n", "--key", "k")
+    column_types = "column_types={'k': pyarrow.binary()}"
+    assert column_types in evaluate_expression(cluster, url, "output.read_batches().read_all()")
+    assert evaluate_expression(
+        cluster, url, f"output.read_batches({column_types}).read_all().to_pydict()") == {
+            "k": [b"Z\xfcrich".hex()], "v": ["\0"]}
+
+
+def test_column_types_take_members_with_dots_but_no_paths(cluster, storage):
+    record = b'{"k":"a","p.id":1,"q":{"id":2}}\n'
+    url = sort_content(cluster, storage, "a.jsonl", record, "--key", "k")
+
+    def read_member(name, type_="pyarrow.int64()"):
+        return evaluate_expression(cluster, url, f"output.read_batches(column_types={{{name!r}: "
+                                                 f"{type_}}}).read_all().to_pydict()")
+
+    assert read_member("p.id") == {"p.id": [1]}
+    assert "takes no paths" in read_member("q.id")
+    assert read_member("q", "pyarrow.struct({'id': pyarrow.int64()})") == {"q": [{"id": 2}]}
