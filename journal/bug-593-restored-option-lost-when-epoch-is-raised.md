@@ -1,14 +1,28 @@
 # Bug 593: restored option lost when epoch is raised
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Restored coordinator state
-
-Known issue: `--restored` has no effect if a worker's first message raises the epoch, and cancelled jobs are published.
-
 Found in release 2.0 by the model tester "history".
+
+## Symptom
+
+`--restored` has no effect if a worker's first message raises the epoch, and cancelled jobs are
+published.
+
+## Cause
+
+The option was cleared at the first election. A worker's higher epoch ended that epoch before its
+first records, the failures, were written.
+
+## Fix
+
+The option holds until those records are durable, or the elected state has no unfinished job.
+
+## Cost
+
+None.
 
 ## Tests
 

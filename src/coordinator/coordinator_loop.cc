@@ -1,10 +1,12 @@
 #include "coordinator/coordinator_loop.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/logging.h"
 #include "coordinator/dataset_monitor.h"
 #include "coordinator/recent_refusals.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -116,9 +118,14 @@ Status CoordinatorLoop::follow_log() {
     sessions_.clear();
   }
   const int64_t now_ms = get_scheduler_time_ms(iteration_time_);
+  // The first records of an epoch fail the restored jobs. An epoch can end before they are durable.
+  if (progress.durable_sequence > 0 ||
+      (progress.election && std::ranges::none_of(progress.election->state.jobs(),
+                                                 proto::is_unfinished, &proto::JobRecord::state))) {
+    options_.scheduler.is_state_restored = false;
+  }
   if (progress.election) {
     scheduler::SchedulerOptions options = options_.scheduler;
-    options_.scheduler.is_state_restored = false;  // Later epochs have later jobs.
     options.epoch = progress.epoch;
     options.epoch_id = progress.election->epoch_id;
     options.cluster_id = progress.election->cluster_id;

@@ -150,12 +150,16 @@ void Leader::start_request(scheduler::SessionId session_id, const proto::ClientR
 
 void Leader::start_cancellation(scheduler::RequestId request_id,
                                 const proto::ClientRequest& request) {
-  const auto staging_url = scheduler_.find_cancellable_staging_url(request.cancel_job_id());
-  if (!staging_url) return scheduler_.handle_request(request_id, request);
-  run_in_background([=, staging_url = *staging_url]() -> Continuation {
-    return [=, status = stop_job_publishers(staging_url)](Leader& leader) {
+  const auto job = scheduler_.find_cancellable_job(request.cancel_job_id());
+  if (!job) return scheduler_.handle_request(request_id, request);
+  run_in_background([=, job = *job]() -> Continuation {
+    return [=, is_published = stop_job_publishers(job)](Leader& leader) {
       if (!leader.pending_requests_.contains(request_id)) return;
-      if (!status.ok()) return leader.send_reply(request_id, make_error_reply(status));
+      if (!is_published.ok()) {
+        return leader.send_reply(request_id, make_error_reply(is_published.status()));
+      }
+      // The cleanup of a published job records its success.
+      leader.pending_requests_.at(request_id).cancels_published_job = *is_published;
       leader.scheduler_.handle_request(request_id, request);
     };
   });
@@ -280,6 +284,12 @@ void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply repl
   if (dry_run_reply.has_dry_run() && reply.error_code() == 0) {
     dry_run_reply.mutable_dry_run()->mutable_probes()->Swap(reply.mutable_batch());
     reply = std::move(dry_run_reply);
+  }
+  if (node.mapped().cancels_published_job && reply.jobs_size() == 1 &&
+      reply.jobs(0).state() != proto::SUCCEEDED) {
+    reply = make_error_reply(make_error(StatusCode::kFailedPrecondition,
+                                        "job_id={} cannot be cancelled: its output is committed",
+                                        reply.jobs(0).job_id()));
   }
   const scheduler::SessionId session_id = node.mapped().session_id;
   const bool may_be_stale = is_log_blocked() || !confirmed_sessions_.contains(session_id);

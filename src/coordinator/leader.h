@@ -72,6 +72,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
     bool fails_over = false;  // Ends with kUnavailable if the state log is blocked.
     std::optional<uint64_t> observation_index;  // While the input and output are being listed.
     bool is_dry_run = false;
+    bool cancels_published_job = false;
     std::optional<proto::Refusal> submission;      // Only for a job that publishes.
     std::optional<proto::JobRequest> job_request;  // Until its inspection has finished.
     std::stop_source inspection;

@@ -512,15 +512,24 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
   return result;
 }
 
-Status stop_job_publishers(const std::string& staging_url) {
+Result<bool> stop_job_publishers(const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(storage::OutputStorage* const storage,
-                      storage::get_output_storage(staging_url));
-  const Status status = storage->stop_publishers(staging_url);
-  if (status.ok() || absl::IsNotFound(status)) return {};
-  return make_error(
-      absl::IsUnavailable(status) ? status.code() : StatusCode::kFailedPrecondition,
-      "the job is not cancelled, because a delayed request could still publish it: {}",
-      get_message(status));
+                      storage::get_output_storage(job.staging_url()));
+  const auto refuse_cancellation = [](std::string_view cause, const Status& status) {
+    return make_error(absl::IsUnavailable(status) ? status.code() : StatusCode::kFailedPrecondition,
+                      "the job is not cancelled, because {}: {}", cause, get_message(status));
+  };
+  const Status status = storage->stop_publishers(job.staging_url());
+  if (!status.ok() && !absl::IsNotFound(status)) {
+    return refuse_cancellation("a delayed request could still publish it", status);
+  }
+  const Result<std::optional<output::Manifest>> manifest = find_manifest(*storage, job);
+  if (!manifest.ok()) return refuse_cancellation("it may be published", manifest.status());
+  if (!*manifest || (*manifest)->job_id != job.job_id()) return false;
+  const Result<bool> is_complete =
+      has_listed_files(*storage, job.request().output_url(), **manifest);
+  return is_complete.ok() ? is_complete
+                          : refuse_cancellation("it may be published", is_complete.status());
 }
 
 OutputResult run_output_operation(

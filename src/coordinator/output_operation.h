@@ -21,7 +21,8 @@ scheduler::OutputResult run_output_operation(
     BackgroundThreads& threads);
 
 // Precedes each cancellation: a state that was restored from a backup may lack the job's decision.
-Status stop_job_publishers(const std::string& staging_url);
+// Returns whether the job is published. After an error, it must not be cancelled.
+Result<bool> stop_job_publishers(const proto::JobRecord& job);
 
 // The part of run_output_operation that uses `storage`, the back end of the job's output.
 scheduler::OutputResult execute_output_operation(storage::OutputStorage& storage,

@@ -18,6 +18,8 @@ std::string format_log_line(const proto::JobRecord& job, std::string_view type,
   return fmt::format("{} job_id={} {}", type, job.job_id(), message);
 }
 
+}  // namespace
+
 const char* get_event_name(LifecycleEvent type) {
   switch (type) {
     case LifecycleEvent::kSubmitted:
@@ -37,8 +39,6 @@ const char* get_event_name(LifecycleEvent type) {
   }
   __builtin_unreachable();
 }
-
-}  // namespace
 
 // A pause of the coordinator counts against no operation.
 void Context::set_time(int64_t now_ms) {

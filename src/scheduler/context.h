@@ -25,6 +25,9 @@ enum class LifecycleEvent {
   kExpired
 };
 
+// Returns the JobEvent::type of such events.
+const char* get_event_name(LifecycleEvent type);
+
 // What all parts of the scheduler share: the time, the persistent state and the pending effects.
 // The state changes only through append_record, so it always equals a replay of the log.
 class Context {

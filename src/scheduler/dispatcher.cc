@@ -5,6 +5,7 @@
 #include "base/memory_layout.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/published_job.h"
+#include "scheduler/jobs/restored_jobs.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -89,6 +90,10 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
     context_.add_effect(CloseSession{session_id});
     return context_.add_effect(RaiseEpoch{hello.highest_epoch()});
   }
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    if (!lacks_cancellation(job, hello.cancellations())) continue;
+    end_job(job, proto::FAILED, make_restore_error("was"));
+  }
   if (Worker* previous = cluster_.workers.find_by_id(hello.worker_id());
       previous != nullptr && previous->is_connected()) {
     context_.add_effect(CloseSession{previous->session_id});
@@ -107,6 +112,7 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
     if (worker.run_set_ids.contains(job.run_set_id())) registry_.repeat_run_storage_cleanup(&job);
   }
   registry_.send_released_run_sets(worker);
+  registry_.send_cancellations(worker);
   if (execution_) execution_->handle_worker_joined(worker, !hello.unacknowledged_results().empty());
   if (relocation_) relocation_->handle_worker_joined(worker);
   for (const proto::TaskResult& result : hello.unacknowledged_results()) {

@@ -29,9 +29,7 @@ class Scheduler::Implementation {
       : context(create_context(std::move(options), std::move(state), now_ms)),
         cluster(context),
         registry(context, cluster),
-        dispatcher(context, cluster, registry) {
-    if (context.get_options().is_state_restored) registry.stop_restored_jobs();
-  }
+        dispatcher(context, cluster, registry) {}
 
   // Returns an error unless the job exists durably.
   Result<const proto::JobRecord*> find_durable_job(const std::string& job_id) const {
@@ -275,14 +273,17 @@ proto::JobRecord Scheduler::copy_pinned_inputs(const std::string& output_url) co
   return copy;
 }
 
-std::optional<std::string> Scheduler::find_cancellable_staging_url(
-    const std::string& job_id) const {
+std::optional<proto::JobRecord> Scheduler::find_cancellable_job(const std::string& job_id) const {
   const Result<const proto::JobRecord*> job = implementation_->find_durable_job(job_id);
   if (!job.ok() || (*job)->commit_decided() || (*job)->state() == proto::SUCCEEDED ||
       (*job)->state() == proto::CANCELLED) {
     return std::nullopt;
   }
-  return (*job)->staging_url();
+  proto::JobRecord copy;
+  copy.set_job_id(job_id);
+  copy.set_staging_url((*job)->staging_url());
+  copy.mutable_request()->set_output_url((*job)->request().output_url());
+  return copy;
 }
 
 Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission) const {

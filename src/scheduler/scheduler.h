@@ -89,7 +89,8 @@ class Scheduler {
   proto::JobRecord copy_pinned_inputs(const std::string& output_url) const;
 
   // Returns the job's staging directory, if a request to cancel it would now end it.
-  std::optional<std::string> find_cancellable_staging_url(const std::string& job_id) const;
+  // The copy has only the job's id, and the URLs of its output and its staging directory.
+  std::optional<proto::JobRecord> find_cancellable_job(const std::string& job_id) const;
 
   // Fills all of a dry run's reply but `sampled_keys` and `probes`.
   Result<proto::DryRunReply> plan_dry_run(const Submission& submission) const;

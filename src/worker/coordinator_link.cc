@@ -35,6 +35,7 @@ constexpr double kMaxRunningSilenceSeconds = 4;
 // A drained worker looks for a coordinator that can log its result for this long, which covers a
 // restart or a takeover.
 constexpr std::chrono::seconds kDrainReportTimeout(20);
+constexpr size_t kMaxCancellationCount = 1000;  // As many as the job history holds.
 
 // A paused coordinator accepts connections and never answers, and must not keep the worker from
 // its successor for long. An occasional long timeout reaches one that is only overloaded.
@@ -111,6 +112,7 @@ class CoordinatorLink {
   Status run_session(rpc::MessageConnection& connection, const net::Address& address,
                      proto::Hello hello) {
     hello.set_highest_epoch(highest_epoch_);
+    *hello.mutable_cancellations() = cancellations_;
     outbox_.open_session(std::move(hello));
     const std::stop_callback close_on_stop(stop_token_, [&] { connection.close(); });
     const std::jthread sender = start_thread(
@@ -150,6 +152,10 @@ class CoordinatorLink {
     while (true) {
       proto::CoordinatorMessage message;
       RS_RETURN_IF_ERROR(connection.receive_message(message, silence_timeout));
+      if (message.has_cancellations()) {
+        store_cancellations(message.cancellations());
+        continue;
+      }
       if (message.has_exit()) {
         drain_status_ = handler_.handle_message(std::move(message));
         send_drain_result(connection, silence_timeout);
@@ -162,6 +168,16 @@ class CoordinatorLink {
         return make_error(StatusCode::kUnavailable, "another coordinator has taken over");
       }
       RS_RETURN_IF_ERROR(handler_.handle_message(std::move(message)));
+    }
+  }
+
+  void store_cancellations(const proto::Cancellations& cancellations) {
+    cancellations_.MergeFrom(cancellations);
+    auto& times = *cancellations_.mutable_submission_unix_ms();
+    while (times.size() > kMaxCancellationCount) {
+      times.erase(std::min_element(times.begin(), times.end(), [](const auto& a, const auto& b) {
+        return a.second < b.second;
+      }));
     }
   }
 
@@ -205,6 +221,7 @@ class CoordinatorLink {
   SessionHandler& handler_;
   const std::stop_token stop_token_;
   uint64_t highest_epoch_ = 0;
+  proto::Cancellations cancellations_;
   Status drain_status_;
   std::optional<Clock::time_point> drain_report_deadline_;  // Set if one more session must get it.
   Clock::time_point next_leader_query_time_;

@@ -8,6 +8,7 @@ import rangesort
 from support.checker import check_output, get_output_versions, is_published, read_manifest
 from support.commits import create_dataset_job, submit_job
 from support.datasets import Dataset
+from support.known_bug import expect_bug, mark_known_bug
 from support.process import wait_until
 from support.records import create_job, make_records
 
@@ -193,3 +194,58 @@ def test_restored_job_of_a_committed_transaction_sorts_nothing_again(cluster, co
     assert status["state"] == ("failed" if state == "deleted" else "succeeded")
     assert is_published(job) == (state == "committed")
     assert Dataset(cluster).get_version() == version
+
+
+@pytest.mark.parametrize("worker_joins", ["before", "after"])
+def test_worker_reveals_a_cancellation_that_the_restored_state_lacks(
+        cluster, coordinator, worker_joins):
+    """The worker joins before or after the cancellation, and --restored is not given."""
+    job = create_job(cluster.storage, make_records(1000))
+    gate = cluster.create_gate()
+    if worker_joins == "before":
+        worker = cluster.start_worker(faults=gate.make_rule("output.write"))
+    job_id = submit_job(cluster, job)
+    if worker_joins == "before":
+        worker.wait_for_fault("output.write")
+    back_up_state(cluster, coordinator)
+    assert cluster.run_client("cancel", job_id)["state"] == "cancelled"
+    gate.open()
+    if worker_joins == "after":
+        cluster.start(1)
+    cluster.run_job(job.replace(output="other"))  # So the worker has got all earlier messages.
+    restore_state(cluster, coordinator)
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "state_restored"
+    assert not is_published(job)
+
+    # The worker repeats that cancellation to the next leader, although the job was submitted since.
+    cluster.workers[0].pause()
+    assert submit_job(cluster, job) == job_id
+    coordinator.restart()
+    cluster.workers[0].resume()
+    cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+def test_cancel_does_not_take_an_unreadable_manifest_for_absent(cluster, coordinator):
+    job_id = publish_prepared_job(cluster, coordinator)
+    restore_state(cluster, coordinator)
+    manifest = cluster.storage.read_file("output/_manifest.json")
+    cluster.storage.write_file("output/_manifest.json", manifest[:-20])
+    assert "may be published" in cluster.run_command(
+        "cancel", job_id, *cluster.get_coordinator_option(), expected_status=1).stderr
+    assert cluster.get_status(job_id)["state"] == "prepared"
+    cluster.storage.write_file("output/_manifest.json", manifest)
+    assert cluster.run_client("cancel", job_id, expected_status=1)["state"] == "succeeded"
+
+
+@mark_known_bug(801)
+def test_restore_that_no_worker_survives_publishes_no_cancelled_job(cluster, coordinator):
+    job = create_job(cluster.storage, make_records(1000))
+    job_id = submit_job(cluster, job)
+    back_up_state(cluster, coordinator)
+    assert cluster.run_client("cancel", job_id)["state"] == "cancelled"
+    restore_state(cluster, coordinator)
+    cluster.start(1)
+    cluster.wait_for_job(job_id, expected_status=None)
+    with expect_bug():
+        assert not is_published(job)

@@ -86,6 +86,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.hello.clear_running_attempts();
   worker.hello.clear_unacknowledged_results();
   worker.hello.clear_stored_run_set_ids();
+  worker.hello.clear_cancellations();
   worker.run_set_ids = {hello.stored_run_set_ids().begin(), hello.stored_run_set_ids().end()};
   worker.heartbeat.Clear();
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());

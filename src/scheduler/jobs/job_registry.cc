@@ -7,6 +7,7 @@
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/run_storage.h"
+#include "scheduler/jobs/restored_jobs.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -32,6 +33,11 @@ JobRegistry::JobRegistry(Context& context, Cluster& cluster)
     durable_states_[job.job_id()] = job.state();
     if (job.released()) released_run_set_ids_.insert(job.run_set_id());
     if (needs_staging(job)) unstaged_job_ids_.insert(job.job_id());
+  }
+  if (!context.get_options().is_state_restored) return;
+  for (const proto::JobRecord& job : context.get_state().jobs()) {
+    if (!proto::is_unfinished(job.state())) continue;
+    end_job(job, proto::FAILED, make_restore_error("may have been"));
   }
 }
 
@@ -154,16 +160,6 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
   if (job.released()) release_job(job);
 }
 
-void JobRegistry::stop_restored_jobs() {
-  for (const proto::JobRecord& job : context_.get_state().jobs()) {
-    if (!proto::is_unfinished(job.state())) continue;
-    end_job(job, proto::FAILED,
-            proto::create_job_error(proto::ErrorCode::kStateRestored,
-                                    "the state was restored from a backup, after which the job may "
-                                    "have been cancelled: repeat its command, or cancel it"));
-  }
-}
-
 void JobRegistry::record_end_event(const proto::JobRecord& job, LifecycleEvent type,
                                    std::string message) {
   pending_ends_.push_back({job.job_id(), job.events_size(), job.phase()});
@@ -199,10 +195,13 @@ void JobRegistry::release_job(const proto::JobRecord& job) {
   if (!job.released()) context_.update_job(job, std::move(record));
   cleanup_.add_job(job);
   cluster_.run_starts.remove_job(job.job_id());
-  context_.run_when_durable([this, run_set_id = job.run_set_id()] {
+  proto::CoordinatorMessage cancellation;
+  add_cancellation(job, cancellation);
+  context_.run_when_durable([this, run_set_id = job.run_set_id(), cancellation] {
     released_run_set_ids_.insert(run_set_id);
     for (const Worker& worker : cluster_.workers.get_workers()) {
       if (!worker.is_connected()) continue;
+      if (cancellation.has_cancellations()) context_.send_message(worker.session_id, cancellation);
       // It may share its scratch with a lost holder.
       cluster_.workers.get_worker(worker.index).run_set_ids.insert(run_set_id);
       send_released_run_sets(cluster_.workers.get_worker(worker.index));
@@ -225,6 +224,14 @@ void JobRegistry::send_released_run_sets(Worker& worker) {
     context_.send_message(worker.session_id, std::move(message));
     return true;
   });
+}
+
+void JobRegistry::send_cancellations(const Worker& worker) {
+  proto::CoordinatorMessage message;
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    if (released_run_set_ids_.contains(job.run_set_id())) add_cancellation(job, message);
+  }
+  if (message.has_cancellations()) context_.send_message(worker.session_id, std::move(message));
 }
 
 bool JobRegistry::try_accept_reduce_result(const proto::TaskResult& result) {

@@ -17,6 +17,7 @@ namespace rangesort::scheduler {
 // ending and expiry.
 class JobRegistry {
  public:
+  // With SchedulerOptions::is_state_restored, fails each unfinished job before any can start.
   JobRegistry(Context& context, Cluster& cluster);
 
   // Returns the running job, or else the first queued one of the highest rank, or null.
@@ -38,12 +39,12 @@ class JobRegistry {
   bool try_accept_reduce_result(const proto::TaskResult& result);
   StagingCleanup& get_cleanup() { return cleanup_; }
   void send_released_run_sets(Worker& worker);
+  // Sends the durable cancellations to a worker that has joined.
+  void send_cancellations(const Worker& worker);
   // Call when a worker may have written a run object of `job`, which may be null.
   void repeat_run_storage_cleanup(const proto::JobRecord* job);
   // Expires stopped jobs, stages queued ones, and cleans up after released ones.
   void maintain_jobs();
-  // Fails each unfinished job: it may have been cancelled after the state's backup was made.
-  void stop_restored_jobs();
 
   // Returns the state that clients may be told, or nothing if the job is not durable yet.
   std::optional<proto::JobState> get_durable_state(const proto::JobRecord& job) const;
