@@ -10,11 +10,10 @@
 #include "base/file_descriptor.h"
 
 namespace rangesort {
-namespace {
 
-// A mount may give this process's files another owner, as NFS does with root_squash.
-bool is_owner_of_new_files(uid_t user_id, const std::filesystem::path& directory_path) {
-  std::string path = directory_path / ".rangesort-probe-XXXXXX";
+bool is_owner_of_new_files(uid_t user_id, const std::string& directory_path) {
+  if (user_id == ::geteuid()) return true;
+  std::string path = directory_path + "/.rangesort-probe-XXXXXX";
   const FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
   if (!file.is_open()) return false;
   struct stat attributes {};
@@ -23,14 +22,15 @@ bool is_owner_of_new_files(uid_t user_id, const std::filesystem::path& directory
   return is_owner;
 }
 
+namespace {
+
 Status check_components(std::filesystem::path path) {
   for (; path.has_relative_path(); path = path.parent_path()) {
     struct stat parent {};
     struct stat entry {};
     if (::stat(path.parent_path().c_str(), &parent) != 0 || (parent.st_mode & S_ISVTX) == 0 ||
-        ::lstat(path.c_str(), &entry) != 0 || entry.st_uid == ::geteuid() || entry.st_uid == 0 ||
-        entry.st_uid == parent.st_uid || entry.st_dev != parent.st_dev ||
-        is_owner_of_new_files(entry.st_uid, path.parent_path())) {
+        ::lstat(path.c_str(), &entry) != 0 || entry.st_uid == 0 || entry.st_uid == parent.st_uid ||
+        entry.st_dev != parent.st_dev || is_owner_of_new_files(entry.st_uid, path.parent_path())) {
       continue;
     }
     return make_error(StatusCode::kInvalidArgument,

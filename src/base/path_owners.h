@@ -1,10 +1,16 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 
 #include "base/status.h"
 
 namespace rangesort {
+
+// Whether `user_id` owns the files that this process creates in `directory_path`. A mount may give
+// them another owner than the process has, as NFS does with root_squash.
+bool is_owner_of_new_files(uid_t user_id, const std::string& directory_path);
 
 // Returns kInvalidArgument if a component of the absolute `path`, or of its target, is another
 // user's entry in a sticky directory such as /tmp, unless that user is root or owns the sticky

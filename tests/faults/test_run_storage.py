@@ -3,6 +3,7 @@
 import itertools
 import random
 import time
+from pathlib import Path
 
 import pytest
 
@@ -261,3 +262,20 @@ def test_dataset_sync_uses_run_storage(cluster):
     dataset.run_sync()
     check_sorted_content(cluster.run_command("read", dataset.url).stdout, [records])
     assert worker.count_faults("run_storage.write") > 0 and list_objects(cluster) == []
+
+
+@pytest.mark.parametrize("link_path", ["", "link"], ids=["directory", "entry"])
+def test_cleanup_follows_no_link(cluster, tmp_path, link_path):
+    cluster.start(1)
+    job = create_stored_job(cluster)
+    job_id = cluster.run_client("submit", "--prepare", *job.get_options())["job_id"]
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/file").write_text("unrelated")
+    link = Path(cluster.storage.get_url(f"runs/_runs-{job_id}")) / link_path
+    link.parent.mkdir(parents=True, exist_ok=True)
+    link.symlink_to(tmp_path / "other")
+    cluster.start_worker()
+    drain_worker(cluster, cluster.workers[0])
+    assert cluster.run_job(job)["cleaned_up"]
+    check_output(job)
+    assert [path.name for path in (tmp_path / "other").iterdir()] == ["file"]
