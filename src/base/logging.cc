@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include "base/control_characters.h"
+#include "base/record_content.h"
 
 namespace rangesort {
 
@@ -15,7 +16,7 @@ void write_log_line(LogLevel level, std::string_view line) {
     return created;
   }();
   logger->log(level == LogLevel::kInfo ? spdlog::level::info : spdlog::level::warn,
-              escape_control_characters(line));
+              escape_control_characters(redact_content(line)));
 }
 
 }  // namespace rangesort

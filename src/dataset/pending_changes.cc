@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/record_content.h"
 #include "proto/job_error.h"
 
 namespace rangesort::dataset {
@@ -24,7 +25,7 @@ PendingFile make_pending_url(const std::string& url, PendingFile::Reason reason,
   PendingFile pending;
   pending.mutable_file()->set_url(url);
   pending.set_reason(reason);
-  pending.set_message(message);
+  pending.set_message(redact_content(message));
   return pending;
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/record_content.h"
 #include "base/units.h"
 #include "base/version.h"
 #include "monitoring/http_token.h"
@@ -32,7 +33,14 @@ struct Route {
   std::function<HttpResponse(const ClusterSnapshot&)> make_response;
 };
 
-HttpResponse make_json_response(const Json& body, int status_code = 200) {
+void redact_strings(Json& value) {
+  if (value.is_string()) value = redact_content(value.get_ref<const std::string&>());
+  if (!value.is_structured()) return;
+  for (Json& element : value) redact_strings(element);
+}
+
+HttpResponse make_json_response(Json body, int status_code = 200) {
+  redact_strings(body);
   return {status_code, "application/json", serialize_json(body) + "\n"};
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "base/record_content.h"
 #include "base/version.h"
 #include "output/checksum_staging.h"
 #include "output/input_list.h"
@@ -159,8 +160,8 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   }
   manifest.changed_files = {lists.changed_files().begin(), lists.changed_files().end()};
   for (const proto::BadFile& file : lists.omitted_files()) {
-    manifest.omitted_files.push_back(
-        {file.url(), file.code(), file.message(), file.output_url(), file.job_id()});
+    manifest.omitted_files.push_back({file.url(), file.code(), redact_content(file.message()),
+                                      file.output_url(), file.job_id()});
   }
   for (const proto::SourceFile& file : lists.removed_sources()) {
     manifest.removed_sources.push_back(file.url());

@@ -1,7 +1,6 @@
 #include "sort/typed_key.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -13,6 +12,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/record_content.h"
+
 namespace rangesort::sort {
 namespace {
 
@@ -20,7 +21,6 @@ constexpr char kFirstNullMarker = 0;
 constexpr char kValueMarker = 1;
 constexpr char kLastNullMarker = 2;
 
-constexpr size_t kMaxQuotedBytes = 100;
 constexpr size_t kFractionDigitCount = 9;
 constexpr uint32_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr int kSecondBytes = 5;  // They hold the years 0 to 9999.
@@ -304,9 +304,7 @@ bool KeyBuilder::try_add_value(const TypedKeyField& field, std::string_view text
 }
 
 Status make_value_error(const TypedKeyField& field, std::string_view text) {
-  return make_error(StatusCode::kInvalidArgument, "value=\"{}{}\" is not {}",
-                    absl::Utf8SafeCHexEscape(std::string(text.substr(0, kMaxQuotedBytes))),
-                    text.size() > kMaxQuotedBytes ? "..." : "",
+  return make_error(StatusCode::kInvalidArgument, "value={} is not {}", quote_content(text),
                     kExpectedForms[static_cast<size_t>(field.type)]);
 }
 

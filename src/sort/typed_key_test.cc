@@ -183,7 +183,7 @@ TEST(TypedKeyTest, RefusesMalformedValuesAndKeepsTheKey) {
 TEST(TypedKeyTest, ErrorQuotesTheStartOfAValueOnOneLine) {
   std::string key;
   EXPECT_EQ(get_message(append_key_field({ValueType::kInt}, "\n\"" + std::string(kMiB, 'x'), key)),
-            "value=\"\\n\\\"" + std::string(98, 'x') + "...\" is not an int, such as -12");
+            "value=\"\\x0a\\\"" + std::string(98, 'x') + "...\" is not an int, such as -12");
 }
 
 TEST(TypedKeyTest, MeasuresTheFirstFieldUnlessItIsTruncated) {

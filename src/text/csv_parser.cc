@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/record_content.h"
 #include "text/csv_scanner.h"
 #include "text/record_parser.h"
 
@@ -53,7 +54,7 @@ class CsvParser final : public RecordParser {
     return {.column = std::min(scanner_.get_field_count(), layout_.column_count) + 1,
             .message =
                 fmt::format("record={} has field_count={}, but the {} has {}",
-                            quote_value(remove_terminator(record)), scanner_.get_field_count(),
+                            quote_content(remove_terminator(record)), scanner_.get_field_count(),
                             format_.has_header ? "header" : "first record", layout_.column_count)};
   }
 

@@ -7,6 +7,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/record_content.h"
+
 namespace rangesort::text {
 namespace {
 
@@ -116,7 +118,7 @@ std::optional<RecordDefect> CsvScanner::find_defect(std::string_view record) con
   }
   const std::string_view value = record.substr(field.offset, field.end_offset - field.offset);
   return RecordDefect{count_lines(record, field.offset), field.index + uint64_t{1},
-                      fmt::format("value={} {}", quote_value(value), cause),
+                      fmt::format("value={} {}", quote_content(value), cause),
                       state_.error != Error::kCarriageReturn};
 }
 

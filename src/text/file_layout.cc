@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/record_content.h"
 #include "text/csv_scanner.h"
 #include "text/record_defect.h"
 
@@ -27,7 +28,7 @@ Status check_encoding(const TextFormat& format, std::string_view head) {
   return make_error(StatusCode::kInvalidArgument,
                     "first_bytes={} are those of UTF-16 or UTF-32; save the file as UTF-8, or "
                     "convert it with iconv",
-                    quote_value(head.substr(0, 4)));
+                    quote_content(head.substr(0, 4)));
 }
 
 // Returns the terminator of the first line.
@@ -65,7 +66,7 @@ std::vector<std::string> decode_fields(std::string_view record, char delimiter) 
 std::string list_names(const std::vector<std::string>& names) {
   std::string list;
   for (size_t index = 0; index < std::min(names.size(), kMaxListedNameCount); ++index) {
-    list += (index == 0 ? "" : ", ") + quote_value(names[index]);
+    list += (index == 0 ? "" : ", ") + quote_content(names[index]);
   }
   return names.size() > kMaxListedNameCount ? list + ", ..." : list;
 }
@@ -159,7 +160,7 @@ class CsvLayoutParser {
     if (value.front() != format_.delimiter) {
       return make_error(StatusCode::kInvalidArgument,
                         "line=1: value={} names another delimiter; {}",
-                        quote_value(remove_terminator(line)), suggest_delimiter(value.front()));
+                        quote_content(remove_terminator(line)), suggest_delimiter(value.front()));
     }
     skip_text(line);
     return {};
@@ -180,9 +181,9 @@ class CsvLayoutParser {
                         "line={}: the header has {} columns with the key's name={}", line_, count,
                         quote_value(name));
     }
-    return report_error(fmt::format("line={}: the header lacks the key's name={}; it has {}{}",
-                                    line_, quote_value(name), list_names(names),
-                                    explain_missing_name(name)));
+    return report_error(
+        fmt::format("line={}: the header lacks the key's name={}; it has values={}{}", line_,
+                    quote_value(name), list_names(names), explain_missing_name(name)));
   }
 
   std::string explain_missing_name(const std::string& name) const {
@@ -260,9 +261,9 @@ Status check_same_columns(const FileLayout& reference, std::string_view referenc
       std::ranges::mismatch(layout.column_names, reference.column_names);
   if (name != layout.column_names.end() && other_name != reference.column_names.end()) {
     return make_error(StatusCode::kInvalidArgument,
-                      "the header has name={} in column={}, but that of {} has name={}",
-                      quote_value(*name), name - layout.column_names.begin() + 1, reference_name,
-                      quote_value(*other_name));
+                      "the header has value={} in column={}, but that of {} has value={}",
+                      quote_content(*name), name - layout.column_names.begin() + 1, reference_name,
+                      quote_content(*other_name));
   }
   if (layout.column_count == reference.column_count) return {};
   return make_error(StatusCode::kInvalidArgument,

@@ -48,7 +48,7 @@ TEST(FileLayoutTest, NamesTheCauseOfARefusal) {
   };
   const TextOptions no_header = {.kind = kCsv, .key = "2", .no_header = true};
   const TestCase test_cases[] = {
-      {"K, k\n", R"(line=1: the header lacks the key's name="k"; it has "K", " k")"},
+      {"K, k\n", R"(line=1: the header lacks the key's name="k"; it has values="K", " k")"},
       {"k;v\n1,5;2\n",
        R"(another usual delimiter: if that separates its fields, set --delimiter ";")"},
       {"\"k\";\"v\"\n", R"(set --delimiter ";")"},
@@ -62,7 +62,7 @@ TEST(FileLayoutTest, NamesTheCauseOfARefusal) {
       {"5;x\n", "position=2 exceeds field_count=1; line=1 has another usual", no_header},
       {"k,v\r1,2\r", "line=1 column=2: value=\"v\\x0d1\" has a CR outside quotes"},
       {"1,2\r3,4\r", "lines must end with LF or CR LF", no_header},
-      {"k,\"v\n1,2\n", "line=1 column=2: value=\"\"v\\x0a1,2\\x0a\" has no closing quote"},
+      {"k,\"v\n1,2\n", R"(line=1 column=2: value="\"v\x0a1,2\x0a" has no closing quote)"},
       {"k,v\r" + std::string(2 * kMiB, 'x'), "exceeds max_bytes=1048576; lines must end with LF"},
       {"k,\"v\n" + std::string(2 * kMiB, 'x'), "has no closing quote"},
       {std::string(3 * kFileHeadBytes, '\n') + "k\n", "more than 65536 bytes of empty lines"},
@@ -102,7 +102,7 @@ TEST(FileLayoutTest, ComparesDecodedColumns) {
   EXPECT_EQ(compare_files({kCsv, "k"}, "\r\n", "k,v\n"),
             "the file has column_count=2, but a has column_count=0");
   EXPECT_EQ(compare_files({kCsv, "k"}, "k,v\n2,9\n", "v,k\n7,1\n"),
-            R"(the header has name="v" in column=1, but that of a has name="k")");
+            R"(the header has value="v" in column=1, but that of a has value="k")");
   EXPECT_EQ(compare_files({kCsv, "k"}, "k,v\n", "k,v,w\n"),
             "the file has column_count=3, but a has column_count=2");
   EXPECT_EQ(compare_files({.kind = kCsv, .key = "1", .no_header = true}, "1,2\n", "3\n"),

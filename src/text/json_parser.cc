@@ -5,6 +5,7 @@
 #include <charconv>
 #include <vector>
 
+#include "base/record_content.h"
 #include "base/utf8.h"
 #include "text/line_text.h"
 #include "text/record_parser.h"
@@ -247,11 +248,11 @@ class JsonParser final : public RecordParser {
     RecordDefect defect{.column = offset + 1};
     if (extractor.get_error_message().empty()) {
       defect.message = fmt::format("invalid JSON at value={}: {}",
-                                   quote_value(offset < line.size() ? line.substr(offset) : line),
+                                   quote_content(offset < line.size() ? line.substr(offset) : line),
                                    explain_syntax_error(line, offset, code));
     } else {
       defect.message =
-          fmt::format("{}; record={}", extractor.get_error_message(), quote_value(line));
+          fmt::format("{}; record={}", extractor.get_error_message(), quote_content(line));
     }
     return make_defective_record(std::move(defect));
   }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/record_content.h"
+
 namespace rangesort::text {
 namespace {
 
@@ -101,7 +103,7 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
 void PartDecoder::stop_at_large_record(std::string_view record_start) {
   RecordDefect defect =
       parser_->explain_continuation(record_start)
-          .value_or(RecordDefect{.message = "it starts with value=" + quote_value(record_start)});
+          .value_or(RecordDefect{.message = "it starts with value=" + quote_content(record_start)});
   defect.line_index += summary_.line_count;
   defect.message = fmt::format("the record exceeds max_record_bytes={}: {}",
                                format_.max_record_bytes, defect.message);

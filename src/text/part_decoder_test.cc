@@ -189,7 +189,7 @@ TEST(PartDecoderTest, ReportsABadRecordAndContinues) {
       {kCsv, "a,\x1b\xff\n", "line=4 column=2", R"(value="\x1b\xff")"},
       {kCsv, "a\r\n", "line=4 column=2", R"(record="a" has field_count=1, but the header has 2)"},
       {kCsv, "a,1,5\n", "line=4 column=3", "has field_count=3"},
-      {kCsv, "\"a\"b\",1\n", "line=4 column=1", R"(value=""a"b"" continues after its closing)"},
+      {kCsv, "\"a\"b\",1\n", "line=4 column=1", R"(value="\"a\"b\"" continues after its closing)"},
       {kCsv, "a\rb,1\n", "line=4 column=1", "has a CR outside quotes"},
       {kLines, "a 1.5\n", "line=2 column=2", R"(key_field="2" value="1.5" is not an int)"},
       {kJsonLines, "{\"k\":1,}\n", "line=2 column=8", R"(invalid JSON at value="}")"},

@@ -25,7 +25,7 @@ def sort_records(records):
 
 @pytest.mark.parametrize("files, options, expected_text", [
     ({"a.csv": b"k,v\n2,9\n", "b.csv": b"v,k\n7,1\n"}, "--key k",
-     'b.csv: the header has name="v" in column=1'),
+     'b.csv: the header has value="v" in column=1'),
     ({"a.csv": b"k;v\n2;9\n"}, "--key k", 'set --delimiter ";"'),
     ({"a.csv": "k,v\n2,9\n".encode("utf-16")}, "--key k", "UTF-16"),
     ({"a.csv": compress_gzip(b"k,v\n2,9\n")}, "--key k", "gzip data"),
