@@ -15,9 +15,11 @@ namespace rangesort::sort {
 inline constexpr uint64_t kSortBytesPerRow = 52;
 
 // Returns the largest row that maps and reducers with `slot_bytes` can handle. A merge of chunks
-// holds two rows and the previous key, beside its staging and a workspace.
+// holds two rows and the previous key, beside its staging and a workspace. Rows of up to one block
+// need no more than the buffers that every merge has.
 constexpr uint64_t get_max_row_bytes(uint64_t slot_bytes) {
-  return std::min<uint64_t>((slot_bytes - 2 * get_staging_bytes(slot_bytes)) / 3, kMaxRowBytes);
+  const uint64_t free_bytes = slot_bytes - std::min(slot_bytes, 2 * get_staging_bytes(slot_bytes));
+  return std::clamp<uint64_t>(free_bytes / 3, 64 * kKiB, kMaxRowBytes);
 }
 
 // Sorts the `row_count` rows in `rows`, and returns a source that yields them in stable key order
