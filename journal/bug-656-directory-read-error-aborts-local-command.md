@@ -1,14 +1,28 @@
 # Bug 656: directory read error aborts local command
 
-State: open
+State: fixed
 
 Class: crash
 
-Cause: Directory traversal
-
-Known issue: An error in reading the work directory ends a local `sort` or `dataset` command with SIGABRT, also after its publication.
-
 Found in release 2.0 by the model testers "datasets" and "storage".
+
+## Symptom
+
+An error in reading the work directory ends a local `sort` or `dataset` command with SIGABRT, also
+after its publication.
+
+## Cause
+
+`std::filesystem::directory_iterator` throws when it advances, even if it was constructed with an
+error code.
+
+## Fix
+
+The work directory is read with `storage::read_directory`, whose error is reported.
+
+## Cost
+
+None.
 
 ## Tests
 

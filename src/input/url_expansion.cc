@@ -20,6 +20,9 @@
 namespace rangesort::input {
 namespace {
 
+// Each level takes 4 KiB of the stack. A key on S3 cannot have more components.
+constexpr size_t kMaxDirectoryDepth = 512;
+
 using Type = Entry::Type;
 using Patterns = std::span<const std::string>;
 
@@ -361,6 +364,11 @@ class UrlExpander {
     if (entry.type != Type::kDirectory) return add_omission(entry.error);
     // The files of an enclosing directory are listed already.
     if (!is_s3_url(entry.file.url) && std::ranges::count(ancestors_, entry.identity) > 0) return {};
+    if (ancestors_.size() >= kMaxDirectoryDepth) {
+      return make_path_error(StatusCode::kInvalidArgument, entry.file.url,
+                             "directory={} is nested deeper than max_depth={}", entry.file.url,
+                             kMaxDirectoryDepth);
+    }
     ancestors_.push_back(entry.identity);
     Status status = add_directory(entry.file.url);
     ancestors_.pop_back();

@@ -12,6 +12,7 @@
 #include "base/path_owners.h"
 #include "base/random_id.h"
 #include "launcher/local_cluster.h"
+#include "storage/posix_files.h"
 #include "storage/url.h"
 
 namespace rangesort::launcher {
@@ -31,12 +32,6 @@ bool is_own_directory(const std::string& path) {
   return fs::is_directory(fs::symlink_status(path, ignored)) && check_path_owners(path).ok();
 }
 
-// Returns an empty list if `path` is absent.
-std::vector<fs::path> list_directory(const fs::path& path) {
-  std::error_code ignored;
-  return {fs::directory_iterator(path, ignored), fs::directory_iterator()};
-}
-
 Status delete_tree(const fs::path& path) {
   std::error_code error;
   fs::remove_all(path, error);
@@ -45,9 +40,9 @@ Status delete_tree(const fs::path& path) {
 
 Status delete_scratch_directory(const fs::path& path) {
   if (!is_own_directory(path)) return {};
-  const std::vector<fs::path> entries = list_directory(path);
-  RS_RETURN_IF_ERROR(run_in_parallel(entries.size(), kDeleteThreadCount, [&](size_t index, size_t) {
-    return delete_tree(entries[index]);
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> names, storage::read_directory(path));
+  RS_RETURN_IF_ERROR(run_in_parallel(names.size(), kDeleteThreadCount, [&](size_t index, size_t) {
+    return delete_tree(path / names[index]);
   }));
   return delete_tree(path);
 }
@@ -85,8 +80,10 @@ Result<SortDirectories> SortDirectories::locate(const std::string& output_url,
 Status SortDirectories::create_and_lock() {
   RS_RETURN_IF_ERROR(create_private_directory(work_directory_));
   RS_ASSIGN_OR_RETURN(lock_, lock_cluster_directory(work_directory_));
-  has_earlier_state_ =
-      !list_directory(storage::join_url(work_directory_, kStateDirectoryName)).empty();
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<std::string> state_names,
+      storage::read_directory(storage::join_url(work_directory_, kStateDirectoryName)));
+  has_earlier_state_ = !state_names.empty();
   for (const std::string& path : scratch_directories_) {
     // The link lets a later run with another --scratch delete this directory.
     const std::string link_path =
@@ -109,7 +106,10 @@ Status SortDirectories::delete_all() {
   }
   RS_RETURN_IF_ERROR(
       delete_scratch_directory(storage::join_url(work_directory_, kScratchDirectoryName)));
-  for (const fs::path& entry : list_directory(work_directory_)) {
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      storage::read_directory(work_directory_));
+  for (const std::string& name : names) {
+    const fs::path entry = storage::join_url(work_directory_, name);
     std::error_code ignored;
     const fs::path target = fs::read_symlink(entry, ignored);
     if (target.filename() == get_scratch_name())
