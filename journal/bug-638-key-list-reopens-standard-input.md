@@ -1,14 +1,27 @@
 # Bug 638: key list reopens standard input
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Arguments and settings
-
-Known issue: `--key-list -` reads a partly read file again from its start, and so returns other keys' records, and it refuses a socket.
-
 Found in release 2.0 by the model tester "clients".
+
+## Symptom
+
+`--key-list -` reads a partly read file again from its start, and so returns other keys' records,
+and it refuses a socket.
+
+## Cause
+
+`-` was opened again as `/dev/stdin`, which rewinds a file and fails for a socket.
+
+## Fix
+
+`read_text_file` reads descriptor 0 for that path, for every option that takes a text file.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -1,14 +1,26 @@
 # Bug 647: error prints secret key of S3 URL
 
-State: open
+State: fixed
 
 Class: security
 
-Cause: Unchecked text in paths and messages
-
-Known issue: The refusal of a URL such as `s3a://KEY:SECRET@BUCKET` prints the secret key.
-
 Found in release 2.0 by the model tester "guards".
+
+## Symptom
+
+The refusal of a URL such as `s3a://KEY:SECRET@BUCKET` prints the secret key.
+
+## Cause
+
+Each error about a URL quoted it whole.
+
+## Fix
+
+`make_url_error` replaces the user and the password, and names the variables for credentials.
+
+## Cost
+
+None.
 
 ## Tests
 

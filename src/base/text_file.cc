@@ -17,11 +17,16 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 Result<std::string> read_text(const std::string& path, uint64_t max_size_bytes) {
-  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  // Opening standard input again would rewind a file, and fail for a socket.
+  FileDescriptor file;
+  if (path != "/dev/stdin") {
+    RS_ASSIGN_OR_RETURN(file, open_file(path, O_RDONLY));
+  }
+  const int descriptor = file.is_open() ? file.get() : STDIN_FILENO;
   std::string text;
   std::array<char, 64 * kKiB> buffer;
   while (true) {
-    const ssize_t size_bytes = ::read(file.get(), buffer.data(), buffer.size());
+    const ssize_t size_bytes = ::read(descriptor, buffer.data(), buffer.size());
     if (size_bytes < 0) return make_errno_error(errno, "read", path);
     if (size_bytes == 0) return text;
     const std::string_view chunk(buffer.data(), size_bytes);

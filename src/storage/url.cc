@@ -27,7 +27,18 @@ constexpr size_t kMaxUrlBytes = 4096;
 constexpr size_t kShownUrlBytes = 100;
 
 Status make_url_error(std::string_view url, std::string_view reason) {
-  return make_storage_error(StatusCode::kInvalidArgument, url, "{}", reason);
+  // A secret key may contain slashes, and the URL may be malformed.
+  const size_t scheme_end = url.find(":/");
+  const size_t user_start = url.find_first_not_of(":/", scheme_end);
+  const size_t user_end = url.find_first_of(":/@", user_start);
+  if (user_end == std::string_view::npos || url[user_end] != ':' ||
+      url.find('@', user_end) == std::string_view::npos) {
+    return make_storage_error(StatusCode::kInvalidArgument, url, "{}", reason);
+  }
+  return make_storage_error(
+      StatusCode::kInvalidArgument,
+      fmt::format("{}(redacted){}", url.substr(0, user_start), url.substr(url.rfind('@'))),
+      "a URL must have no credentials; pass them in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
 }
 
 bool is_bucket_character(char character) {
@@ -50,11 +61,12 @@ Result<std::string> normalize_s3_url(std::string_view text, std::string location
   return std::string(kS3Scheme) + location;
 }
 
-// Returns whether `path` is like [USER@]HOST:PATH of scp and rsync. A name that exists or has a
-// time of day, as in night-01T00:00, is local.
+// Returns whether `path` is like [USER@]HOST:PATH of scp and rsync. A name that exists is
+// local, and so is a time of day that follows a date, as in night-01T00:00, or an underscore.
 bool names_remote_host(const std::string& path) {
   static const std::regex host(R"(([^:@]+@)?(\w[-\w.]*|\[[0-9a-fA-F:.]*:[0-9a-fA-F.]*\]):.*)");
-  static const std::regex time_of_day(R"(([^:]*([-_T]|\d{8}))?[0-2]?\d:[0-5]\d(\D.*)?)");
+  static const std::regex time_of_day(
+      R"(([^:]*(_|\dT|\d{4}-?\d\d-?\d\d-?))?[0-2]?\d:[0-5]\d(\D.*)?)");
   const std::string name = path.substr(0, std::min<size_t>(path.find('/'), NAME_MAX));
   std::error_code error;
   return name.find(':') != std::string::npos && std::regex_match(name, host) &&

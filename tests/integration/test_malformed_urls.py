@@ -7,7 +7,8 @@ from support.inputs import InputTree
 URLS = ["s3:/bucket/out", "S3:bucket/out", "s3//bucket/out", "s3:\\bucket\\out", "-", "gs:/b/out",
         "host:/data/out", "C:\\out", "./s3:/bucket/out", "{directory}/s3://bucket/out",
         "host:out", "me@host_01.example:sorted/2027-03-01", "host01:2027-03-01", "host:~/out",
-        "10.0.0.12:22/out", "minio:9000/bucket", "[::1]:out", "host:*.dat"]
+        "10.0.0.12:22/out", "minio:9000/bucket", "[::1]:out", "host:*.dat", "web-01:03",
+        "web-01:03/out"]
 SORT = ["sort", "--key", "0:20", "--workers", "1", "--memory", "32MiB"]
 COMMANDS = [[*SORT, "--input", "../in", "--output"], [*SORT, "--output", "../out", "--input"],
             [*SORT, "--input", "../in", "--output", "../out", "--scratch"],
@@ -39,6 +40,7 @@ def test_such_a_path_can_still_be_named(cluster, directory):
     (directory / "s3:").mkdir()
     (directory / "depot:a").mkdir()
     for path in ("./-", "./s3:/bucket/out", "night-01T00:00/out", "2027-03-01_23:59:59",
-                 "./host:out", "depot:a/out", "day=1:2", "sorted/host:out"):
+                 "./host:out", "depot:a/out", "day=1:2", "sorted/host:out", "./web-01:03",
+                 "night-2027-03-01-12:30", "run_12:30"):
         cluster.run_command(*SORT, "--input", "../in", "--output", path)
         assert len(cluster.run_command("read", path).stdout) == 5000
