@@ -28,8 +28,7 @@ def check_full_disk(workspace):
     process = workspace.start_process("sort", "sort", "--input", "scans", "--output", output_path,
                                       *KEY_OPTIONS, *LOCAL_OPTIONS,
                                       variables={"RANGESORT_FAULTS": f"publish.done=block:{gate}"})
-    wait_until(lambda: "point=publish.done" in workspace.read_log("sort"),
-               "the output is published")
+    wait_until(output_path.exists, "the output is published")
     if not IS_CONTROL:
         fill_disk(disk.mount_point / "other.dat")
     gate.unlink()
