@@ -16,6 +16,7 @@
 #include "dataset/transaction_recovery.h"
 #include "dataset/vacuum.h"
 #include "input/file_names.h"
+#include "storage/url.h"
 
 namespace rangesort::cli {
 namespace {
@@ -61,6 +62,11 @@ void declare_files(OptionSet& set, CommandOptions& options) {
       ->required();
 }
 
+void declare_acknowledge(OptionSet& set, CommandOptions& options) {
+  declare_files(set, options);
+  declare_partition(set, options);
+}
+
 void declare_expire(OptionSet& set, CommandOptions& options) {
   declare_root(set, options);
   declare_partition(set, options)->required();
@@ -96,16 +102,28 @@ void declare_separation(OptionSet& set, CommandOptions& options) {
       ->required();
 }
 
-Names move_input(Log& log, const CommandOptions& options) {
-  const std::string& text = options.dataset.old_input_url;
-  std::vector<std::string> old_urls;
-  RS_ASSIGN_OR_RETURN(std::string resolved_url, client::resolve_url_option("--from", text));
-  // The move may have left a symbolic link at the recorded path.
+// Returns the URLs under which the log may have the path `text`, with ever more links resolved. A
+// listing keeps the links below its input, and a move may leave one at a recorded path.
+Result<std::vector<std::string>> list_url_forms(std::string_view option_name,
+                                                const std::string& text) {
+  RS_ASSIGN_OR_RETURN(const std::string resolved_url,
+                      client::resolve_url_option(option_name, text));
+  std::vector<std::string> urls;
   if (std::error_code error; !is_s3_url(resolved_url)) {
-    const auto path = (std::filesystem::absolute(text, error) / "").lexically_normal();
-    old_urls.push_back(path.parent_path());
+    const std::string path =
+        (std::filesystem::absolute(text, error) / "").lexically_normal().parent_path();
+    for (size_t slash = 0; slash != std::string::npos; slash = path.find('/', slash + 1)) {
+      const Result<std::string> parent_url = storage::normalize_url(path.substr(0, slash + 1));
+      if (parent_url.ok()) urls.push_back(storage::join_url(*parent_url, path.substr(slash + 1)));
+    }
   }
-  old_urls.push_back(std::move(resolved_url));
+  urls.push_back(resolved_url);
+  urls.erase(std::unique(urls.begin(), urls.end()), urls.end());
+  return urls;
+}
+
+Names move_input(Log& log, const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const auto old_urls, list_url_forms("--from", options.dataset.old_input_url));
   if (!options.dry_run) RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log));
   return dataset::move_input(log, old_urls, options.dataset.new_input_url, options.dry_run);
 }
@@ -123,7 +141,7 @@ Names separate_inputs(Log& log, const CommandOptions& options) {
 
 Names acknowledge_files(Log& log, const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(const auto globs, resolve_file_patterns(options));
-  return dataset::acknowledge_files(log, globs);
+  return dataset::acknowledge_files(log, options.dataset.partition_glob, globs);
 }
 
 Names restore_files(Log& log, const CommandOptions& options) {
@@ -245,7 +263,15 @@ CLI::Option* declare_version(OptionSet& set, CommandOptions& options) {
 Result<std::vector<std::string>> resolve_file_patterns(const CommandOptions& options) {
   std::vector<std::string> globs;
   for (const std::string& pattern : options.dataset.file_patterns) {
-    RS_ASSIGN_OR_RETURN(globs.emplace_back(), client::resolve_url_option("--file", pattern));
+    RS_ASSIGN_OR_RETURN(const auto forms, list_url_forms("--file", pattern));
+    globs.push_back(forms.back());
+    for (const std::string& form : std::span(forms).first(forms.size() - 1)) {
+      RS_ASSIGN_OR_RETURN(const Log log, Log::open(options.dataset.root_url));
+      RS_ASSIGN_OR_RETURN(const bool is_recorded, dataset::has_matching_file(log, form));
+      if (!is_recorded) continue;
+      globs.back() = form;
+      break;
+    }
   }
   return globs;
 }
@@ -261,9 +287,10 @@ std::vector<Command> add_dataset_commands(std::vector<Command> commands) {
       {"dataset history", "List the versions, and what each added or removed", "sorted",
        declare_history, run_dataset_history},
       {"dataset acknowledge", "Stop reporting pending files; changes no record", file,
-       declare_files,
+       declare_acknowledge,
        [](Options options) { return run_change(options, "acknowledged", acknowledge_files); }},
-      {"dataset restore", "Let the next sync sort withdrawn files again", file, declare_files,
+      {"dataset restore", "Undo the withdrawal or the acknowledgement of files", file,
+       declare_files,
        [](Options options) { return run_change(options, "restored", restore_files); }},
       {"dataset move-input", "Declare that input files have moved, so that they keep their history",
        "sorted --from scans --to /mnt/scans", declare_move,

@@ -7,6 +7,7 @@
 #include "dataset/name_patterns.h"
 #include "dataset/partition_status.h"
 #include "dataset/pending_report.h"
+#include "dataset/pending_steps.h"
 #include "dataset/snapshot.h"
 #include "output/json_document.h"
 
@@ -40,7 +41,24 @@ std::string format_compaction(const proto::Transaction& compaction) {
       compaction.begin_version());
 }
 
-Json convert_partition(const proto::Partition& partition, const dataset::PartitionStatus& status,
+Json convert_steps(const std::vector<dataset::PendingStep>& steps) {
+  const auto convert_count = [](std::optional<uint64_t> count) {
+    return count ? Json(*count) : Json();
+  };
+  Json elements = Json::array();
+  for (const dataset::PendingStep& step : steps) {
+    elements.push_back({{"outcome", step.outcome},
+                        {"effect", step.effect},
+                        {"added_record_count", convert_count(step.added_record_count)},
+                        {"removed_record_count", convert_count(step.removed_record_count)},
+                        {"files", step.urls},
+                        {"commands", step.commands}});
+  }
+  return elements;
+}
+
+Json convert_partition(const std::string& root_url, const proto::DatasetSnapshot& snapshot,
+                       const proto::Partition& partition, const dataset::PartitionStatus& status,
                        const proto::Transaction* compaction) {
   const proto::RecordTotals totals = dataset::sum_live_totals(partition);
   Json outputs = Json::array();
@@ -48,10 +66,12 @@ Json convert_partition(const proto::Partition& partition, const dataset::Partiti
   Json pending_files = Json::array();
   for (const proto::PendingFile& file : partition.pending_files()) {
     if (file.is_acknowledged()) continue;
-    pending_files.push_back({{"url", file.file().url()},
-                             {"reason", dataset::get_reason_name(file.reason())},
-                             {"message", file.message()},
-                             {"since_version", file.since_version()}});
+    pending_files.push_back(
+        {{"url", file.file().url()},
+         {"reason", dataset::get_reason_name(file.reason())},
+         {"message", file.message()},
+         {"since_version", file.since_version()},
+         {"steps", convert_steps(dataset::list_steps(root_url, snapshot, partition, file))}});
   }
   return {{"name", partition.name()},
           {"state", status.state},
@@ -133,7 +153,8 @@ Result<console::ExitStatus> run_dataset_status(const CommandOptions& options) {
     const proto::Transaction* const compaction =
         dataset::find_open_compaction(snapshot, partition.name());
     if (compaction != nullptr) compaction_lines.push_back(format_compaction(*compaction));
-    elements.push_back(convert_partition(partition, statuses[index], compaction));
+    elements.push_back(convert_partition(options.dataset.root_url, snapshot, partition,
+                                         statuses[index], compaction));
     rows.push_back({partition.name(), statuses[index].state,
                     std::to_string(dataset::sum_live_totals(partition).record_count()),
                     std::to_string(partition.outputs_size()),

@@ -20,6 +20,7 @@
 #include "sync/input_templates.h"
 #include "sync/nightly_layout.h"
 #include "sync/path_template.h"
+#include "sync/recorded_targets.h"
 #include "sync/sync_report.h"
 #include "sync/withdrawal.h"
 
@@ -93,7 +94,8 @@ Result<sync::SyncOptions> make_sync_options(const CommandOptions& options) {
   sync.is_dry_run = options.dry_run;
   RS_ASSIGN_OR_RETURN(const auto deduplication, client::make_deduplication(sync.job.deduplication));
   if (deduplication) return output::make_dataset_deduplication_error();
-  if (sync.job.input_urls.empty() && sync.job.input_list_file.empty()) {
+  if (sync::has_only_recorded_inputs(sync) && sync.partition_globs.empty() &&
+      sync.rebuilt_partitions.empty()) {
     return absl::InvalidArgumentError("--input or --input-list is required");
   }
   if (sync.job.output_url.empty()) return absl::InvalidArgumentError("--output is required");

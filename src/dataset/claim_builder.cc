@@ -74,11 +74,17 @@ class ClaimBuilder {
         options.retractable_table_ids.insert(table_ids.begin(), table_ids.end());
       }
     }
-    // The listing of the plan has found no other file of these in the partition.
-    absl::flat_hash_set<uint64_t> planned_hashes;
-    options.is_own_holder_present = [&](const ContentHolder& holder) {
-      return !planned_hashes.contains(holder.source_hash);
+    // The log keeps the patterns of earlier commands too. The plan has made each file that its own
+    // command admits late, unless the output is the first.
+    absl::flat_hash_set<std::string_view> late_urls;
+    for (const PendingFile& pending : view_.partition.pending_files()) {
+      if (pending.reason() == PendingFile::LATE) late_urls.insert(pending.file().url());
+    }
+    options.is_admitted = [&](const std::string& url) {
+      return (view_.partition.outputs().empty() || late_urls.contains(url)) &&
+             has_exact_overlap_pattern(job_.request().input_options(), url);
     };
+    absl::flat_hash_set<uint64_t> planned_hashes;
     // Only with a planned retraction is the output one that earlier releases refuse.
     options.retracts_by_index = [&](const SourceKey& key) {
       return planned_hashes.contains(hash_source_id(make_source_id(key.first, key.second)));
@@ -256,7 +262,12 @@ class ClaimBuilder {
       *pending.mutable_file() = removed_files[index];
       pending.set_reason(PendingFile::VANISHED);
     }
+    absl::flat_hash_set<std::string_view> removed_urls;
+    for (const proto::SourceFile& file : removed_files) removed_urls.insert(file.url());
     for (const PendingFile& pending : view_.partition.pending_files()) {
+      if (pending.reason() == PendingFile::LATE && removed_urls.contains(pending.file().url())) {
+        continue;
+      }
       const bool has_ended = is_ended_by_url(pending) ? read_urls.contains(pending.file().url())
                                                       : pending.reason() == PendingFile::MISSED;
       if (!has_ended ||

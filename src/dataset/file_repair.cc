@@ -1,5 +1,6 @@
 #include "dataset/file_repair.h"
 
+#include "base/upload_name.h"
 #include "input/content_stream.h"
 #include "input/file_names.h"
 #include "input/record_framing.h"
@@ -110,7 +111,9 @@ bool is_repair(const proto::PendingFile& pending, const proto::SourceFile& file,
   if (!pending.has_readable_head() || !file.expected_hashes().empty()) return true;
   if (file.version() == pending.file().version()) return true;  // The options were wrong.
   const proto::ReadableHead& head = pending.readable_head();
-  if (head.record_hashes().empty()) return !is_alias;
+  if (head.record_hashes().empty()) {
+    return !is_alias && remove_upload_suffix(pending.file().url()) != pending.file().url();
+  }
   Hashes hashes = file.digest().segment_hashes();
   if (hashes.empty() && file.size_bytes() > 0) {  // The digest of a small file has the legacy form.
     hashes.Add(static_cast<uint32_t>(file.digest().first_record_checksum()));

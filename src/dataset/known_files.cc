@@ -64,9 +64,13 @@ PartitionView::PartitionView(std::string root_url, const proto::DatasetSnapshot&
 }
 
 bool PartitionView::shares_sources(const proto::Partition& other) const {
+  // The content of `dataset init --expired` belongs to no series.
+  const bool is_imported = other.is_expired() && !other.tables().empty() &&
+                           other.request().record_size() == 0 &&
+                           other.request().input_urls().empty();
   return other.name() == partition.name() ||
          (snapshot.settings().identity_scope() == proto::SCOPE_DATASET &&
-          !partition.has_own_sources() && other.series() == partition.series());
+          !partition.has_own_sources() && (is_imported || other.series() == partition.series()));
 }
 
 std::vector<std::string> PartitionView::list_table_ids(const proto::Partition& other) const {
@@ -110,9 +114,16 @@ Result<std::vector<UrlRecord>> find_url_records(const PartitionView& view,
   };
   for (const proto::Partition* const partition : list_searched_partitions(view, request)) {
     absl::flat_hash_map<size_t, Row> last_rows;  // By file index.
+    const bool may_have_orphans =
+        view.snapshot.settings().identity_scope() == proto::SCOPE_PARTITION &&
+        has_aliases(*partition);
+    absl::flat_hash_set<uint64_t> own_source_hashes;  // Only then.
     for (const proto::SourceTableInfo& table : partition->tables()) {
       RS_ASSIGN_OR_RETURN(const auto entries, read_url_index(view.root_url, table.table_id()));
       for (size_t index = 0; index < entries.size(); ++index) {
+        if (may_have_orphans) {
+          own_source_hashes.insert(hash_source_id(make_source_id(table.table_id(), index)));
+        }
         const auto file_index = file_indexes.find(entries[index].url_hash);
         if (file_index == file_indexes.end()) continue;
         last_rows[file_index->second] = {entries[index], &table.table_id(), index};
@@ -122,6 +133,9 @@ Result<std::vector<UrlRecord>> find_url_records(const PartitionView& view,
       const bool is_moved = row.entry.is_moved();
       if (!is_moved && restored_hashes.contains(row.entry.source_hash)) continue;
       UrlRecord& record = records[file_index];
+      record.is_orphaned =
+          may_have_orphans && !is_moved && !own_source_hashes.contains(row.entry.source_hash);
+      if (record.is_orphaned) continue;
       const File& file = files[file_index];
       // A checksum file that arrives later is verified once, and may then be deleted.
       if (row.entry.version_hash == hash_file_version(file) &&
@@ -155,7 +169,7 @@ Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& vie
                           std::ranges::any_of(table_ids, [&](const std::string& table_id) {
                             return source_table_ids.contains(table_id);
                           });
-    if (!may_hold) continue;
+    if (!may_hold || !view.shares_sources(partition)) continue;
     std::map<uint64_t, ContentHolder> holders_by_url;
     for (const std::string& table_id : table_ids) {
       RS_ASSIGN_OR_RETURN(const auto entries, read_url_index(view.root_url, table_id));
@@ -164,7 +178,7 @@ Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& vie
         holders_by_url.erase(entry.url_hash);
         if (entry.is_moved() || !source_hashes.contains(entry.source_hash)) continue;
         holders_by_url[entry.url_hash] = {entry.source_hash, entry.url_hash,
-                                          make_source_id(table_id, index)};
+                                          make_source_id(table_id, index), &partition};
       }
     }
     for (auto& [url_hash, holder] : holders_by_url) holders.push_back(std::move(holder));

@@ -46,6 +46,8 @@ struct UrlRecord {
   const std::string* previous_table_id = nullptr;  // In the view.
   uint32_t previous_index = 0;
   uint64_t previous_source_hash = 0;
+  // That row is an alias of a source beyond the partition's --identity-scope, and does not count.
+  bool is_orphaned = false;
 };
 
 // Returns one record for each of `files`, which are InputFile or SourceFile. Searches the partition
@@ -60,9 +62,11 @@ struct ContentHolder {
   uint64_t source_hash = 0;
   uint64_t url_hash = 0;
   proto::SourceId row;
+  const proto::Partition* partition = nullptr;  // In the view's snapshot.
 };
 
-// Returns the rows that have the content of one of `sources`: their own, and their aliases.
+// Returns the rows that have the content of one of `sources`: their own, and their aliases in the
+// partitions with which the view's shares sources.
 Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& view,
                                                         std::span<const proto::SourceId> sources);
 

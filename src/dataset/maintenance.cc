@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <set>
 
-#include "dataset/file_report.h"
 #include "dataset/name_patterns.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
 #include "input/input_listing.h"
 #include "proto/input_file.h"
@@ -48,27 +48,47 @@ Result<std::set<uint64_t>> match_withdrawn_sources(const std::string& root_url,
 }
 
 // A repeated command finds its sources restored, and succeeds without a change.
-Status add_restoration(const proto::Partition& partition, const std::set<uint64_t>& source_hashes,
-                       FileReporter& reporter, std::vector<std::string>& urls, Changes& changes) {
+Status add_restoration(const std::string& root_url, const proto::Partition& partition,
+                       const std::set<uint64_t>& source_hashes, std::vector<std::string>& urls,
+                       Changes& changes) {
   proto::DatasetChange restoration;
-  proto::DatasetChange pending;
+  std::set<SourceKey> keys;
   for (const proto::Retraction& retraction : partition.retractions()) {
     if (retraction.kind() != proto::Retraction::WITHDRAWN ||
         !source_hashes.contains(hash_source_id(retraction.source()))) {
       continue;
     }
-    RS_ASSIGN_OR_RETURN(urls.emplace_back(), reporter.find_source_url(retraction.source()));
     *restoration.mutable_restore()->add_sources() = retraction.source();
+    keys.insert(get_source_key(retraction.source()));
+  }
+  if (keys.empty()) return {};
+  RS_ASSIGN_OR_RETURN(const auto rows, read_rows(root_url, keys));
+  proto::DatasetChange pending;
+  for (const auto& [key, row] : rows) {
+    urls.push_back(row.file().url());
     proto::PendingFile& file = *pending.mutable_pending()->add_added();
-    file.mutable_file()->set_url(urls.back());
+    *file.mutable_file() = row.file();  // If it is gone, any copy ends the entry.
     file.set_reason(proto::PendingFile::LATE);
   }
-  if (!restoration.has_restore()) return {};
   pending.mutable_pending()->set_partition(partition.name());
   restoration.mutable_restore()->set_partition(partition.name());
   if (!partition.is_expired()) changes.push_back(std::move(pending));
   changes.push_back(std::move(restoration));
   return {};
+}
+
+void end_acknowledgements(const proto::Partition& partition, PathMatcher& matcher,
+                          std::vector<std::string>& urls, Changes& changes) {
+  proto::PendingChange change;
+  for (const proto::PendingFile& file : partition.pending_files()) {
+    // A repeated command finds the file pending, and succeeds without a change.
+    if (!matcher.match_path(file.file().url()) || !file.is_acknowledged()) continue;
+    urls.push_back(file.file().url());
+    (*change.add_added() = file).clear_is_acknowledged();
+  }
+  if (change.added().empty()) return;
+  change.set_partition(partition.name());
+  *changes.emplace_back().mutable_pending() = std::move(change);
 }
 
 // Records the present files of a partition without sources, so that a sync reports only later ones.
@@ -99,16 +119,17 @@ Status add_discard(const std::string& root_url, const proto::Partition& partitio
 
 }  // namespace
 
-Result<std::vector<std::string>> acknowledge_files(Log& log,
+Result<std::vector<std::string>> acknowledge_files(Log& log, const std::string& partition_glob,
                                                    const std::vector<std::string>& file_globs) {
   std::vector<std::string> urls;
   RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
     urls.clear();
     PathMatcher matcher("--file", file_globs);
     Changes changes;
-    for (const proto::Partition& partition : head.partitions()) {
+    RS_ASSIGN_OR_RETURN(const auto partitions, select_partitions(head, partition_glob));
+    for (const proto::Partition* const partition : partitions) {
       proto::PendingChange change;
-      for (const proto::PendingFile& file : partition.pending_files()) {
+      for (const proto::PendingFile& file : partition->pending_files()) {
         if (!matcher.match_path(file.file().url())) continue;
         urls.push_back(file.file().url());
         if (file.is_acknowledged()) continue;
@@ -117,7 +138,7 @@ Result<std::vector<std::string>> acknowledge_files(Log& log,
         key.set_reason(file.reason());
       }
       if (change.acknowledged().empty()) continue;
-      change.set_partition(partition.name());
+      change.set_partition(partition->name());
       *changes.emplace_back().mutable_pending() = std::move(change);
     }
     RS_RETURN_IF_ERROR(matcher.check_file_globs("pending"));
@@ -134,15 +155,30 @@ Result<std::vector<std::string>> restore_files(Log& log,
     PathMatcher matcher("--file", file_globs);
     RS_ASSIGN_OR_RETURN(const auto hashes,
                         match_withdrawn_sources(log.get_root_url(), head, matcher));
-    FileReporter reporter(log.get_root_url());
     Changes changes;
     for (const proto::Partition& partition : head.partitions()) {
-      RS_RETURN_IF_ERROR(add_restoration(partition, hashes, reporter, urls, changes));
+      end_acknowledgements(partition, matcher, urls, changes);
+      RS_RETURN_IF_ERROR(add_restoration(log.get_root_url(), partition, hashes, urls, changes));
     }
-    RS_RETURN_IF_ERROR(matcher.check_file_globs("withdrawn"));
+    RS_RETURN_IF_ERROR(matcher.check_file_globs("withdrawn or acknowledged"));
     return changes;
   }));
   return urls;
+}
+
+Result<bool> has_matching_file(const Log& log, const std::string& file_glob) {
+  PathMatcher matcher("--file", {file_glob});
+  bool has_match = false;
+  for (const proto::Partition& partition : log.get_snapshot().partitions()) {
+    for (const proto::PendingFile& file : partition.pending_files()) {
+      has_match |= matcher.match_path(file.file().url());
+    }
+    if (has_match) break;
+    RS_RETURN_IF_ERROR(visit_rows(log.get_root_url(), partition, [&](const proto::SourceRow& row) {
+      has_match |= matcher.match_path(row.file().url());
+    }));
+  }
+  return has_match;
 }
 
 Result<std::vector<std::string>> expire_partitions(Log& log, const std::string& partition_glob,

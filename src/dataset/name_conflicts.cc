@@ -7,6 +7,7 @@
 
 #include "base/compressed_name.h"
 #include "dataset/input_directories.h"
+#include "dataset/source_table.h"
 #include "provenance/content_digest.h"
 #include "provenance/overlap.h"
 
@@ -70,6 +71,11 @@ class ConflictFinder {
   }
 
  private:
+  bool is_url_absent(std::string_view url) const {
+    return options_.listed_url_hashes != nullptr &&
+           !options_.listed_url_hashes->contains(hash_url(url));
+  }
+
   // Two files can conflict only if they have the same result.
   std::string_view get_name(std::string_view url) const {
     if (directories_.has_only_original_inputs()) return remove_compression_extension(url);
@@ -141,7 +147,7 @@ class ConflictFinder {
     }
     std::erase_if(files, [&](const auto& file) { return file.directory_url != directory_url; });
     const auto is_renamed = [&](const RecordedFile& file) {
-      return *file.source == *files[0].source && options_.is_url_absent(file.url);
+      return *file.source == *files[0].source && is_url_absent(file.url);
     };
     if (!files.empty() && !facts.is_moved && std::ranges::all_of(files, is_renamed)) {
       result_.renamed_urls.emplace(files[0].url, url);
@@ -200,7 +206,7 @@ class ConflictFinder {
           is_ambiguous = content == contents_by_url.end() ||
                          provenance::compare_sources(*content->second, *facts->file) !=
                              provenance::Relation::kEqual;
-          if (options_.is_url_absent(url)) result_.renamed_urls.emplace(url, own_url);
+          if (is_url_absent(url)) result_.renamed_urls.emplace(url, own_url);
         }
         if (!is_ambiguous) continue;
         set_ambiguity(*facts, url, "this file's old content");

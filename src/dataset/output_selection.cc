@@ -126,7 +126,8 @@ std::vector<std::string> OutputSelection::list_warnings(bool has_outputs) const 
   std::vector<std::string> warnings;
   for (const proto::Partition* partition : list_partitions()) {
     if (partition->outputs().empty() == has_outputs) continue;
-    std::vector<std::string> problems = describe_problems(get_snapshot(), *partition);
+    std::vector<std::string> problems =
+        describe_problems(log_.get_root_url(), get_snapshot(), *partition);
     if (partition->is_expired()) problems.emplace_back("it has expired, and is left out");
     for (const proto::DatasetOutput& entry : partition->outputs()) {
       if (paths_by_partition_.at(partition->name()).contains(entry.path()) ||

@@ -35,7 +35,7 @@ Result<std::vector<PartitionStatus>> inspect_partitions(
   const auto inspect_partition = [&](size_t index, size_t) -> Status {
     const proto::Partition& partition = *partitions[index];
     PartitionStatus& status = statuses[index];
-    status.problems = describe_problems(snapshot, partition);
+    status.problems = describe_problems(root_url, snapshot, partition);
     if (checks_outputs)
       RS_RETURN_IF_ERROR(add_deleted_outputs(root_url, partition, status.problems));
     status.state = status.problems.empty() ? "complete" : "incomplete";

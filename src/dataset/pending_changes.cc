@@ -3,19 +3,22 @@
 #include <map>
 
 #include "base/record_content.h"
+#include "dataset/source_table.h"
 #include "proto/job_error.h"
+#include "provenance/content_digest.h"
 
 namespace rangesort::dataset {
 namespace {
 
 using proto::PendingFile;
 
-bool has_same_content(const proto::SourceFile& left, const proto::SourceFile& right) {
-  if (!left.has_digest() || !right.has_digest()) {
-    return left.version() == right.version() || left.version().empty() || right.version().empty();
+bool has_same_content(const PendingFile& left, const PendingFile& right) {
+  if (left.file().has_digest() && right.file().has_digest()) {
+    return provenance::get_content_identity(left.file()) ==
+           provenance::get_content_identity(right.file());
   }
-  return left.size_bytes() == right.size_bytes() &&
-         left.digest().checksum() == right.digest().checksum();
+  return left.file().version() == right.file().version() &&
+         left.listing_hash() == right.listing_hash();
 }
 
 }  // namespace
@@ -29,13 +32,29 @@ PendingFile make_pending_url(const std::string& url, PendingFile::Reason reason,
   return pending;
 }
 
+PendingFile make_missed_input(const std::string& url, uint64_t files_hash,
+                              const std::string& message) {
+  PendingFile pending = make_pending_url(url, PendingFile::MISSED, message);
+  pending.set_listing_hash(files_hash);
+  return pending;
+}
+
 PendingFile make_omitted_file(const proto::BadFile& file) {
   PendingFile pending = make_pending_url(file.url(), PendingFile::OMITTED, file.message());
   // Access to an unreadable file may be restored without a new version.
   if (file.code() == proto::get_code_name(proto::ErrorCode::kInputMalformed)) {
     pending.mutable_file()->set_version(file.version());
+  } else if (!file.version().empty()) {
+    pending.set_listing_hash(hash_url(file.version()));
   }
   return pending;
+}
+
+bool is_verdict(const PendingFile& pending) {
+  return pending.file().has_digest() &&
+         (pending.reason() == PendingFile::CHANGED ||
+          pending.reason() == PendingFile::OVERLAPPING ||
+          (pending.reason() == PendingFile::AMBIGUOUS && pending.has_related_source()));
 }
 
 bool is_ended_by_url(const PendingFile& pending) {
@@ -62,8 +81,7 @@ proto::PendingChange make_pending_change(const proto::Partition& partition,
       *file.mutable_readable_head() = old_file.readable_head();
     }
     file.set_since_version(old_file.since_version());
-    file.set_is_acknowledged(old_file.is_acknowledged() &&
-                             has_same_content(file.file(), old_file.file()));
+    file.set_is_acknowledged(old_file.is_acknowledged() && has_same_content(file, old_file));
     if (file.SerializeAsString() != old_file.SerializeAsString()) *change.add_added() = file;
   }
   for (const auto& [key, file] : new_files) *change.add_added() = *file;

@@ -11,13 +11,21 @@ namespace rangesort::dataset {
 proto::PendingFile make_pending_url(const std::string& url, proto::PendingFile::Reason reason,
                                     const std::string& message = "");
 
+// `files_hash` is the sum of hash_file_version of the partition's listed files.
+proto::PendingFile make_missed_input(const std::string& url, uint64_t files_hash,
+                                     const std::string& message);
+
 proto::PendingFile make_omitted_file(const proto::BadFile& file);
+
+// Whether `pending` says how the content of its file relates to a source. Only the operator's
+// declaration, or other content, lets such a file add or remove records.
+bool is_verdict(const proto::PendingFile& pending);
 
 // Whether `pending` describes the file at its URL, and so ends when the partition accepts that URL.
 bool is_ended_by_url(const proto::PendingFile& pending);
 
 // Returns the change after which `partition` has exactly `files`. An entry stays acknowledged
-// unless its file has other content.
+// only for the content that was reported, or else for the same version, listing or absence.
 proto::PendingChange make_pending_change(const proto::Partition& partition,
                                          std::span<const proto::PendingFile> files);
 

@@ -1,11 +1,14 @@
 #include "dataset/pending_report.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
 #include <set>
 
+#include "base/shell_quoting.h"
+#include "dataset/pending_steps.h"
 #include "dataset/snapshot.h"
 
 namespace rangesort::dataset {
@@ -13,51 +16,60 @@ namespace {
 
 using proto::PendingFile;
 
-// Returns what the files are, and the next step.
-std::pair<std::string_view, std::string_view> describe_reason(PendingFile::Reason reason) {
+// Returns what the files are, and any remedy that is no command.
+std::string_view describe_reason(PendingFile::Reason reason) {
   switch (reason) {
     case PendingFile::LATE:
-      return {"are not sorted yet", "run `dataset sync`"};
+      return "are not sorted yet";
     case PendingFile::CHANGED:
-      return {"have changed since they were sorted",
-              "restore them, or run `dataset sync --changed-files replace`"};
+      return "have changed since they were sorted";
     case PendingFile::OVERLAPPING:
-      return {"share records with a sorted file",
-              "withdraw that file, or run `dataset sync --allow-overlap GLOB`"};
+      return "share records with a sorted file";
     case PendingFile::CLAIMED:
-      return {"are being sorted into another partition", "then run `dataset sync`"};
+      return "are being sorted into another partition";
     case PendingFile::EXPIRED:
-      return {"arrived after the partition expired",
-              "move them to a live partition, or run `dataset acknowledge`"};
+      return "arrived after the partition expired, and can be sorted only into a live one";
     case PendingFile::OMITTED:
-      return {"are malformed or unreadable", "repair them, and run `dataset sync`"};
+      return "are malformed or unreadable until you repair them";
     case PendingFile::VANISHED:
-      return {"vanished before they were sorted", "restore them, or run `dataset acknowledge`"};
+      return "vanished before they were sorted";
     case PendingFile::MISSED:
-      return {"are inputs that were never sorted",
-              "repair any cause and run `dataset sync --partition NAME`, or run `dataset expire`"};
+      return "are inputs that were never sorted";
     case PendingFile::DUPLICATED:
-      return {"have records that another output holds too",
-              "run `dataset withdraw` for one copy, or `dataset acknowledge`"};
+      return "have records that another output holds too";
     case PendingFile::AMBIGUOUS:
-      return {"may be corrections of files with other URLs",
-              "declare what they are, as `dataset files` says, and run `dataset sync`"};
+      return "may be corrections of files with other URLs, as `dataset files` explains";
     case PendingFile::UNLISTED:
-      return {"are inputs that the command no longer names",
-              "name their template in `dataset sync --input`, or in `--forget-input`"};
+      return "are inputs whose template is neither in --input nor in --forget-input";
     case PendingFile::UNREPAIRED:
-      return {"were malformed, and other files have taken their names",
-              "have their records sent again, and run `dataset acknowledge`"};
+      return "were malformed, and the files that have taken their names may lack their records";
     case PendingFile::DAMAGED:
-      return {"are outputs whose reads fail",
-              "restore their files, or delete them and run `dataset sync --rebuild NAME`"};
+      return "are outputs whose reads fail";
     case PendingFile::ORPHANED:
-      return {"may be copies of files in an output that the dataset has not adopted",
-              "name that output or its merge in `dataset init --expired`, or run `dataset sync "
-              "--duplicate-files keep` to sort them into the dataset"};
+      return "may be copies of files whose records do not count for this partition";
     default:
-      return {"are pending", "see `dataset files`"};
+      return "are pending";
   }
+}
+
+std::string describe_steps(const std::string& root_url, const proto::DatasetSnapshot& snapshot,
+                           const proto::Partition& partition, const PendingFile& entry) {
+  if (entry.reason() == PendingFile::DAMAGED) {
+    return fmt::format(
+        "; restore their files, or delete them and run `rangesort dataset sync --output {} "
+        "--rebuild {}`",
+        quote_argument(root_url), quote_argument(escape_glob(partition.name())));
+  }
+  std::string text;
+  for (const PendingStep& step : list_steps(root_url, snapshot, partition, entry)) {
+    text += fmt::format("; to {}, run `{}`", step.effect, fmt::join(step.commands, " && "));
+  }
+  return text;
+}
+
+bool lacks_output(const proto::Partition& partition) {
+  return partition.outputs().empty() && !partition.is_expired() &&
+         partition.pending_files().empty();
 }
 
 }  // namespace
@@ -80,7 +92,12 @@ std::vector<const PendingFile*> list_explained_files(const proto::Partition& par
   return files;
 }
 
-std::vector<std::string> describe_problems(const proto::DatasetSnapshot& snapshot,
+bool lacks_files(const proto::Partition& partition) {
+  return count_pending_files(partition) > 0 || lacks_output(partition);
+}
+
+std::vector<std::string> describe_problems(const std::string& root_url,
+                                           const proto::DatasetSnapshot& snapshot,
                                            const proto::Partition& partition) {
   std::map<PendingFile::Reason, std::vector<const PendingFile*>> files_by_reason;
   for (const PendingFile& file : partition.pending_files()) {
@@ -88,19 +105,20 @@ std::vector<std::string> describe_problems(const proto::DatasetSnapshot& snapsho
   }
   std::vector<std::string> problems;
   for (const auto& [reason, files] : files_by_reason) {
-    const auto [cause, next_step] = describe_reason(reason);
-    problems.push_back(fmt::format("{}: file_count={} {}, first path={}; {}",
-                                   get_reason_name(reason), files.size(), cause,
-                                   files[0]->file().url(), next_step));
+    problems.push_back(fmt::format("{}: file_count={} {}, first path={}{}", get_reason_name(reason),
+                                   files.size(), describe_reason(reason), files[0]->file().url(),
+                                   describe_steps(root_url, snapshot, partition, *files[0])));
   }
+  const std::string sync_command = format_sync_command(root_url, partition);
   if (const proto::Transaction* open = find_open_transaction(snapshot, partition.name())) {
     problems.push_back(fmt::format(
-        "open transaction: output={} is not committed yet; if its job has stopped, run `dataset "
-        "sync` or `dataset abort`",
-        open->output_path()));
-  } else if (partition.outputs().empty() && !partition.is_expired() &&
-             partition.pending_files().empty()) {
-    problems.emplace_back("no output: run `dataset sync`, or `dataset expire` to give it up");
+        "open transaction: output={} is not committed yet; if its job has stopped, run `{}` to "
+        "continue it, or `rangesort dataset abort {} --partition {}`",
+        open->output_path(), sync_command, quote_argument(root_url),
+        quote_argument(escape_glob(partition.name()))));
+  } else if (lacks_output(partition)) {
+    problems.push_back(fmt::format(
+        "no output: run `{}`, with --allow-empty to accept that it has no records", sync_command));
   }
   return problems;
 }

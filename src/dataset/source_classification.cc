@@ -41,59 +41,90 @@ bool has_changed(const FileFacts& facts) {
          !has_previous_content(facts);
 }
 
-// Returns the sources whose content one of `files` has as an alias.
-SourceSet find_held_sources(std::span<const FileFacts> files,
-                            const ClassificationOptions& options) {
+Verdict repeat_entry(const FileFacts& facts) {
+  return {.kind = Kind::kPending, .reason = facts.recorded_entry->reason(), .repeats_entry = true};
+}
+
+// Whether the recorded verdict holds, whatever has become of the sources that it was about.
+bool is_verdict_binding(const FileFacts& facts) {
+  const PendingFile* const entry = facts.recorded_entry;
+  if (entry == nullptr || facts.is_admitted || has_previous_content(facts)) return false;
+  if (entry->reason() == PendingFile::CHANGED) return facts.is_acknowledged;
+  return entry->reason() != PendingFile::OVERLAPPING || entry->is_changed() ||
+         !facts.allows_overlap;
+}
+
+// Returns the sources of which one of `files` is a new copy.
+SourceSet find_copied_sources(std::span<const FileFacts> files,
+                              const ClassificationOptions& options) {
   SourceSet sources;
   for (const FileFacts& facts : files) {
-    if (facts.is_moved) continue;
-    if (has_previous_content(facts)) {
-      sources.insert(facts.previous);
-    } else if (!options.keeps_duplicates) {
-      for (const KnownSource* const source : facts.equal_sources) {
-        if (has_same_bytes(*facts.file, source->row.file())) sources.insert(source);
+    if (facts.is_moved || options.keeps_duplicates) continue;
+    for (const KnownSource* const source : facts.equal_sources) {
+      if (source != facts.previous && has_same_bytes(*facts.file, source->row.file())) {
+        sources.insert(source);
       }
     }
   }
   return sources;
 }
 
-// Decides whether a changed file may be a correction, and whether that retracts the old content.
-Verdict classify_change(const FileFacts& facts, const SourceSet& held_sources,
+// Decides whether a changed file may add records, and whether that retracts the old content. Only
+// the sole holder of a source retracts it: with another, either file may be the one that counts.
+Verdict classify_change(const FileFacts& facts, const SourceSet& copied_sources,
                         const ClassificationOptions& options) {
   const KnownSource& previous = *facts.previous;
-  if (!options.replaces_changed_files && !previous.is_retractable) {
-    return make_pending(PendingFile::CHANGED, &previous);
-  }
+  const bool is_retracted = previous.state != State::kLive && previous.state != State::kClaimed;
+  Verdict pending = make_pending(PendingFile::CHANGED, &previous);
+  pending.is_held =
+      !facts.is_original || (!is_retracted && (previous.is_foreign || previous.holders.size() > 1 ||
+                                               copied_sources.contains(&previous)));
+  if (is_verdict_binding(facts)) return repeat_entry(facts);
+  const bool needs_no_retraction = facts.is_admitted && (pending.is_held || is_retracted);
+  if (!needs_no_retraction && (!options.replaces_changed_files || pending.is_held)) return pending;
   if (options.is_expired) return make_pending(PendingFile::EXPIRED);
   if (previous.state == State::kClaimed) return make_pending(PendingFile::CLAIMED, &previous);
-  const bool is_overlapping =
-      provenance::compare_sources(*facts.file, previous.row.file()) != Relation::kDifferent;
-  const bool is_held = previous.has_other_url || held_sources.contains(&previous);
-  // An overlap with old content that no correction of this file can retract is like any other.
-  if (previous.is_expired || (is_held && previous.is_foreign)) return {};
-  if (previous.state != State::kLive || (is_held && !is_overlapping)) return {};
-  if (!previous.is_retractable) return make_pending(PendingFile::CHANGED, &previous);
-  return {.retracts_previous = true};
+  if (needs_no_retraction || is_retracted) return {};
+  return previous.is_retractable ? Verdict{.retracts_previous = true} : pending;
 }
 
-Verdict classify_content(const FileFacts& facts, const SourceSet& retracted_sources,
+// `replaced_sources` are those that the corrections among the files retract.
+Verdict classify_overlap(const FileFacts& facts, const SourceSet& replaced_sources) {
+  Verdict verdict;
+  const bool is_change = has_changed(facts);
+  if (!facts.overlapping_range_path.empty()) verdict = make_pending(PendingFile::OVERLAPPING);
+  for (const KnownSource* const other : facts.overlapping_sources) {
+    if (is_change && replaced_sources.contains(other)) continue;
+    if (other->state == State::kLive) return make_pending(PendingFile::OVERLAPPING, other);
+    verdict = make_pending(PendingFile::CLAIMED, other);
+  }
+  if (is_change || verdict.reason == PendingFile::OVERLAPPING) return verdict;
+  if (facts.retracted_source != nullptr) {
+    return make_pending(PendingFile::OVERLAPPING, facts.retracted_source);
+  }
+  return is_verdict_binding(facts) ? repeat_entry(facts) : verdict;
+}
+
+Verdict classify_content(const FileFacts& facts, const SourceSet& replaced_sources,
                          const ClassificationOptions& options) {
   if (has_previous_content(facts)) {
     return {.kind = Kind::kAlias, .source = facts.previous, .is_moved = facts.is_moved};
   }
   if (provenance::has_no_records(*facts.file)) return {};
+  if (facts.is_acknowledged && is_verdict_binding(facts)) return repeat_entry(facts);
   if (const KnownSource* const source = find_source(facts.equal_sources, State::kWithdrawn)) {
-    return {.kind = Kind::kAlias, .source = source};
+    if (!has_changed(facts)) return {.kind = Kind::kAlias, .source = source};
+    // As an alias, the correction would retract records and add none.
+    if (!facts.is_admitted) return make_pending(PendingFile::OVERLAPPING, source);
   }
   Verdict verdict;
   const KnownSource* original = nullptr;
   const KnownSource* variant = nullptr;  // With other line ends.
   for (const KnownSource* const source : facts.equal_sources) {
-    if (source->state != State::kLive || original != nullptr) continue;
+    if (source->state != State::kLive || source == facts.previous || original != nullptr) continue;
     if (has_same_bytes(*facts.file, source->row.file())) {
       original = source;
-    } else if (!retracted_sources.contains(source)) {
+    } else if (!facts.is_admitted) {
       variant = source;
     }
   }
@@ -104,20 +135,47 @@ Verdict classify_content(const FileFacts& facts, const SourceSet& retracted_sour
   } else if (const KnownSource* const claimed = find_source(facts.equal_sources, State::kClaimed)) {
     verdict = make_pending(PendingFile::CLAIMED, claimed);
   } else if (!facts.allows_overlap) {
-    if (!facts.overlapping_range_path.empty()) verdict = make_pending(PendingFile::OVERLAPPING);
-    for (const KnownSource* const other : facts.overlapping_sources) {
-      if (other->state == State::kWithdrawn || retracted_sources.contains(other)) continue;
-      verdict = make_pending(
-          other->state == State::kLive ? PendingFile::OVERLAPPING : PendingFile::CLAIMED, other);
-      if (other->state == State::kLive) break;
-    }
+    verdict = classify_overlap(facts, replaced_sources);
   }
-  if (verdict.is_sorted() && facts.is_orphaned) verdict = make_pending(PendingFile::ORPHANED);
+  if (verdict.is_sorted() && facts.is_orphaned && !facts.is_admitted) {
+    verdict = make_pending(PendingFile::ORPHANED);
+  }
   if (verdict.kind != Kind::kSorted) {
     if (!options.keeps_duplicates) return verdict;
     verdict = {.kind = Kind::kKeptDuplicate};
   }
-  return options.is_expired ? make_pending(PendingFile::EXPIRED) : verdict;
+  if (options.is_expired) return make_pending(PendingFile::EXPIRED);
+  if (facts.absent_source == nullptr || facts.is_admitted) return verdict;
+  return make_pending(PendingFile::AMBIGUOUS, facts.absent_source);
+}
+
+void set_related_source(const KnownSource& source, PendingFile& pending) {
+  *pending.mutable_related_source() = source.id;
+  pending.set_related_record_count(source.row.record_count());
+  if (source.holders.empty()) return;
+  pending.set_related_url(source.holders[0].url);
+  pending.set_related_partition(source.holders[0].partition);
+}
+
+std::string describe_source(const FileFacts& facts, const Verdict& verdict) {
+  const KnownSource& source = *verdict.source;
+  const std::string name =
+      fmt::format("path={} of partition={}", source.row.file().url(), source.partition);
+  if (verdict.reason == PendingFile::AMBIGUOUS) {
+    return fmt::format("it may correct {}, which is no longer in the input", name);
+  }
+  if (verdict.reason != PendingFile::CHANGED) {
+    const bool is_retracted = source.state == State::kReplaced || source.state == State::kWithdrawn;
+    return fmt::format("the source is {}{}", name, is_retracted ? ", whose records have left" : "");
+  }
+  const std::string_view difference = facts.is_reordered ? ", in another order" : "";
+  const auto other = std::ranges::find_if(
+      source.holders, [&](const HoldingFile& holder) { return holder.url != facts.file->url(); });
+  if (!verdict.is_held || other == source.holders.end()) {
+    return fmt::format("the old content is {}{}", name, difference);
+  }
+  return fmt::format("the old content is {}{}; path={} of partition={} has delivered it too", name,
+                     difference, other->url, other->partition);
 }
 
 // Applies the rules for known sources among the files that would be sorted together.
@@ -144,7 +202,7 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
       verdict = verdicts[earlier_index].is_sorted()
                     ? Verdict{.kind = Kind::kAlias, .earlier_index = earlier_index}
                     : verdicts[earlier_index];
-    } else if (relation != Relation::kDifferent) {
+    } else if (relation != Relation::kDifferent && !files[file_indexes[match_index]].is_admitted) {
       verdict = make_pending(PendingFile::OVERLAPPING);
       verdict.earlier_index = earlier_index;
     }
@@ -157,7 +215,7 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
 }  // namespace
 
 bool has_previous_content(const FileFacts& facts) {
-  if (facts.previous == nullptr) return false;
+  if (facts.previous == nullptr || facts.is_reordered) return false;
   const proto::SourceFile& previous = facts.previous->row.file();
   return (provenance::has_no_records(previous) && provenance::has_no_records(*facts.file)) ||
          (provenance::compare_sources(*facts.file, previous) == Relation::kEqual &&
@@ -166,25 +224,25 @@ bool has_previous_content(const FileFacts& facts) {
 
 std::vector<Verdict> classify_files(std::span<const FileFacts> files,
                                     const ClassificationOptions& options) {
-  const SourceSet held_sources = find_held_sources(files, options);
+  const SourceSet copied_sources = find_copied_sources(files, options);
   std::map<size_t, Verdict> changes;  // By file index.
   for (size_t index = 0; index < files.size(); ++index) {
     if (files[index].ambiguity != nullptr) {
       changes[index] =
           make_pending(options.is_expired ? PendingFile::EXPIRED : PendingFile::AMBIGUOUS);
     } else if (has_changed(files[index])) {
-      changes[index] = classify_change(files[index], held_sources, options);
+      changes[index] = classify_change(files[index], copied_sources, options);
     }
   }
   // A correction that stays pending retracts nothing, so other files may overlap its old content.
   std::vector<Verdict> verdicts(files.size());
   for (bool is_final = false; !is_final;) {
-    SourceSet retracted_sources;
+    SourceSet replaced_sources;
     for (const auto& [index, change] : changes) {
-      if (change.retracts_previous) retracted_sources.insert(files[index].previous);
+      if (change.retracts_previous) replaced_sources.insert(files[index].previous);
     }
     for (size_t index = 0; index < files.size(); ++index) {
-      verdicts[index] = classify_content(files[index], retracted_sources, options);
+      verdicts[index] = classify_content(files[index], replaced_sources, options);
     }
     for (const auto& [index, change] : changes) {
       if (change.kind == Kind::kPending) verdicts[index] = change;
@@ -224,14 +282,19 @@ PendingFile make_pending_file(std::span<const FileFacts> files, std::span<const 
     pending.mutable_file()->set_url(files[index].file->url());
     return pending;
   }
+  if (verdict.repeats_entry) pending = *files[index].recorded_entry;
+  pending.clear_is_acknowledged();
+  pending.clear_is_absent();
+  pending.clear_since_version();
   *pending.mutable_file() = *files[index].file;
   pending.set_conditions_hash(hash_read_conditions(pending.file(), request));
+  pending.set_record_count(proto::count_file_records(pending.file(), request));
+  pending.set_is_changed(verdict.reason == PendingFile::OVERLAPPING && has_changed(files[index]));
+  if (verdict.repeats_entry) return pending;
+  pending.set_is_held(verdict.is_held);
   if (verdict.source != nullptr) {
-    *pending.mutable_related_source() = verdict.source->id;
-    pending.set_message(
-        fmt::format("the {} is path={} of partition={}",
-                    verdict.reason == PendingFile::CHANGED ? "old content" : "source",
-                    verdict.source->row.file().url(), verdict.source->partition));
+    set_related_source(*verdict.source, pending);
+    pending.set_message(describe_source(files[index], verdict));
   } else if (files[index].ambiguity != nullptr) {
     pending.set_message(*files[index].ambiguity);
   } else if (verdict.earlier_index) {
@@ -261,9 +324,6 @@ std::vector<proto::Retraction> list_replacements(std::span<const FileFacts> file
     const KnownSource* const source = files[index].previous;
     if (verdicts[index].retracts_previous && sources.insert(source).second) {
       retractions.push_back(make_retraction(source->id, source->row, proto::Retraction::REPLACED));
-      retractions.back().set_releases_aliases(
-          provenance::compare_sources(*files[index].file, source->row.file()) ==
-          Relation::kDifferent);
     }
   }
   return retractions;

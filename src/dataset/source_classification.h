@@ -12,13 +12,22 @@
 
 namespace rangesort::dataset {
 
+// A recorded file whose last content is that of a source.
+struct HoldingFile {
+  bool operator==(const HoldingFile&) const = default;
+
+  std::string partition;
+  std::string url;
+};
+
 // A source that the dataset has recorded, and that is no alias.
 struct KnownSource {
   enum class State : uint8_t {
     kLive,     // Or expired.
     kClaimed,  // Another open transaction adds or retracts it.
     kWithdrawn,
-    kReplaced,  // Or restored: its content counts as new.
+    kReplaced,
+    kRestored,  // Its content counts as new.
   };
   proto::SourceId id;
   std::string partition;
@@ -26,26 +35,36 @@ struct KnownSource {
   State state = State::kLive;
   bool is_retractable = false;  // By the transaction that the classification is for.
   bool is_foreign = false;      // It is in another partition than the classified files.
-  bool is_expired = false;
-  bool has_other_url = false;  // A recorded file besides the classified ones has its content.
+  // Only if a file changes or overlaps it: the result of list_holding_files.
+  std::vector<HoldingFile> holders;
 };
 
 struct FileFacts {
   const proto::SourceFile* file = nullptr;  // With its digest, unless it is empty.
-  bool allows_overlap = false;
-  bool is_orphaned = false;  // It is pending for that reason, so its content may not be new.
-  bool is_sortable = true;   // Otherwise new content stays pending, as late.
-  bool is_moved = false;     // A declared move has left it behind, so it keeps no content alive.
+  bool allows_overlap = false;              // A pattern of --allow-overlap matches it.
+  // The command has its absolute URL in --allow-overlap, which admits it whatever its verdict.
+  bool is_admitted = false;
+  bool is_orphaned = false;   // No source accounts for it, but its content may not be new.
+  bool is_sortable = true;    // Otherwise new content stays pending, as late.
+  bool is_moved = false;      // A declared move has left it behind, so it holds no source.
+  bool is_reordered = false;  // It has the records of `previous`, in another order that counts.
+  bool is_original = false;   // It is the first of the holders of `previous`.
   const std::string* ambiguity = nullptr;  // Why it may or may not be a correction.
-  // What its URL had in this partition. The two lists have no replaced source.
-  const KnownSource* previous = nullptr;
+  // The recorded verdict on its content: under its own URL, or else an overlap under another.
+  const proto::PendingFile* recorded_entry = nullptr;
+  bool is_acknowledged = false;           // Under its own URL.
+  const KnownSource* previous = nullptr;  // What its URL had in this partition.
+  // Live, claimed or withdrawn ones.
   std::vector<const KnownSource*> equal_sources;
-  std::vector<const KnownSource*> overlapping_sources;
+  std::vector<const KnownSource*> overlapping_sources;  // Live or claimed ones.
+  // A replaced or withdrawn one that it equals or overlaps, and that is no earlier version of it.
+  const KnownSource* retracted_source = nullptr;
+  const KnownSource* absent_source = nullptr;  // One that it may correct under another name.
   std::string overlapping_range_path;  // Below the root. Only for a file that matches no source.
 };
 
 struct ClassificationOptions {
-  bool replaces_changed_files = false;  // Otherwise only those with a retractable source.
+  bool replaces_changed_files = false;
   bool keeps_duplicates = false;
   bool is_expired = false;
   bool are_files_distinct = false;  // They are all sortable, and compared with each other.
@@ -65,6 +84,8 @@ struct Verdict {
   const KnownSource* source = nullptr;
   std::optional<size_t> earlier_index = std::nullopt;
   proto::PendingFile::Reason reason = proto::PendingFile::LATE;
+  bool repeats_entry = false;      // The file stays pending as its recorded_entry says.
+  bool is_held = false;            // Only for a change: no correction can retract its old content.
   bool retracts_previous = false;  // Never for a pending file.
   bool is_moved = false;           // Only for an alias.
 };

@@ -29,7 +29,7 @@ struct SourceCase {
   std::string content;
   State state = State::kLive;
   bool is_retractable = false;
-  bool has_other_url = false;
+  bool has_other_holder = false;
 };
 
 struct FileCase {
@@ -37,6 +37,10 @@ struct FileCase {
   std::string previous = {};  // The content of a source.
   bool allows_overlap = false;
   bool is_sortable = true;
+  bool is_admitted = false;
+  bool is_copy = false;  // Of `previous`.
+  std::optional<proto::PendingFile::Reason> recorded_reason = {};
+  bool is_acknowledged = false;
 };
 
 struct TestCase {
@@ -65,23 +69,35 @@ std::vector<std::string> classify_case(const TestCase& test_case) {
     *source.row.mutable_file() = make_content(given.content);
     source.state = given.state;
     source.is_retractable = given.is_retractable;
-    source.has_other_url = given.has_other_url;
+    source.holders.resize(given.has_other_holder ? 2 : 1);
   }
   std::deque<proto::SourceFile> contents;
+  std::deque<proto::PendingFile> entries;
   std::vector<FileFacts> files;
   for (const FileCase& given : test_case.files) {
     FileFacts& facts = files.emplace_back();
     facts.file = &contents.emplace_back(make_content(given.content));
-    facts.allows_overlap = given.allows_overlap;
+    facts.allows_overlap = given.allows_overlap || given.is_admitted;
+    facts.is_admitted = given.is_admitted;
+    facts.is_original = !given.is_copy;
+    facts.is_acknowledged = given.is_acknowledged;
+    if (given.recorded_reason) {
+      entries.emplace_back().set_reason(*given.recorded_reason);
+      facts.recorded_entry = &entries.back();
+    }
     facts.is_sortable = given.is_sortable;
     if (!given.previous.empty())
       facts.previous = &sources.at(given.previous == "-" ? "" : given.previous);
     for (const auto& [name, source] : sources) {
-      if (source.state == State::kReplaced) continue;
       const auto relation = provenance::compare_sources(*facts.file, source.row.file());
-      if (relation == provenance::Relation::kEqual) facts.equal_sources.push_back(&source);
-      if (relation == provenance::Relation::kOverlapping)
+      if (relation == provenance::Relation::kDifferent) continue;
+      if (relation == provenance::Relation::kEqual && source.state != State::kReplaced) {
+        facts.equal_sources.push_back(&source);
+      } else if (source.state == State::kReplaced || source.state == State::kWithdrawn) {
+        facts.retracted_source = &source;
+      } else {
         facts.overlapping_sources.push_back(&source);
+      }
     }
   }
   std::vector<std::string> texts;
@@ -97,7 +113,10 @@ TEST(SourceClassificationTest, AppliesTheFirstMatchingRule) {
   const ClassificationOptions expired{.is_expired = true};
   const SourceCase own_a{"A", State::kLive, /*is_retractable=*/true};
   const SourceCase own_b{"B", State::kLive, /*is_retractable=*/true};
-  const SourceCase copied_a{"A", State::kLive, /*is_retractable=*/true, /*has_other_url=*/true};
+  const SourceCase copied_a{"A", State::kLive, /*is_retractable=*/true, /*has_other_holder=*/true};
+  const SourceCase withdrawn_a{"A", State::kWithdrawn};
+  constexpr auto kChanged = proto::PendingFile::CHANGED;
+  constexpr auto kOverlapping = proto::PendingFile::OVERLAPPING;
   const std::vector<TestCase> test_cases = {
       {"new content", {{"A"}}, {{"B"}}, {}, {"sorted"}},
       {"own content", {{"A"}}, {{"A", "A"}}, {}, {"alias A"}},
@@ -106,7 +125,7 @@ TEST(SourceClassificationTest, AppliesTheFirstMatchingRule) {
       {"copy of a withdrawn source", {{"A", State::kWithdrawn}}, {{"A"}}, {}, {"alias A"}},
       {"withdrawn content is never kept", {{"A", State::kWithdrawn}}, {{"A"}}, keep, {"alias A"}},
       {"copy of a claimed source", {{"A", State::kClaimed}}, {{"A"}}, {}, {"claimed A"}},
-      {"copy of a replaced source", {{"A", State::kReplaced}}, {{"A"}}, {}, {"sorted"}},
+      {"copy of a replaced source", {{"A", State::kReplaced}}, {{"A"}}, {}, {"overlapping A"}},
       {"copy that a correction has covered",
        {{"A", State::kReplaced}},
        {{"A", "A"}},
@@ -115,7 +134,11 @@ TEST(SourceClassificationTest, AppliesTheFirstMatchingRule) {
       {"kept copy", {{"A"}}, {{"A"}}, keep, {"kept"}},
       {"overlap with a live source", {{"A"}}, {{"A+"}}, {}, {"overlapping A"}},
       {"overlap with a claimed source", {{"A", State::kClaimed}}, {{"A+"}}, {}, {"claimed A"}},
-      {"overlap with a withdrawn source", {{"A", State::kWithdrawn}}, {{"A+"}}, {}, {"sorted"}},
+      {"overlap with a withdrawn source",
+       {{"A", State::kWithdrawn}},
+       {{"A+"}},
+       {},
+       {"overlapping A"}},
       {"kept overlap", {{"A"}}, {{"A+"}}, keep, {"kept"}},
       {"allowed overlap", {{"A"}}, {{"A+", "", true}}, {}, {"sorted"}},
       {"allowed overlap admits no copy", {{"A"}}, {{"A", "", true}}, {}, {"alias A"}},
@@ -132,28 +155,88 @@ TEST(SourceClassificationTest, AppliesTheFirstMatchingRule) {
       {"correction that overlaps", {own_a}, {{"A+", "A"}}, replace, {"sorted, retracts"}},
       {"correction to no records", {own_a}, {{"", "A"}}, replace, {"sorted, retracts"}},
       {"correction to a copy", {own_a, {"B"}}, {{"B", "A"}}, replace, {"alias B, retracts"}},
-      {"correction in a deleted output", {own_a}, {{"B", "A"}}, {}, {"sorted, retracts"}},
+      {"change that is not declared", {own_a}, {{"B", "A"}}, {}, {"changed A"}},
+      {"admission is no correction",
+       {own_a},
+       {{.content = "B", .previous = "A", .is_admitted = true}},
+       {},
+       {"changed A"}},
+      {"acknowledged change",
+       {own_a},
+       {{.content = "B", .previous = "A", .recorded_reason = kChanged, .is_acknowledged = true}},
+       replace,
+       {"changed"}},
+      {"reported change",
+       {own_a},
+       {{.content = "B", .previous = "A", .recorded_reason = kChanged}},
+       replace,
+       {"sorted, retracts"}},
+      {"overlap whose source is out of reach",
+       {},
+       {{.content = "A+", .recorded_reason = kOverlapping}},
+       {},
+       {"overlapping"}},
+      {"allowed recorded overlap",
+       {},
+       {{.content = "A+", .allows_overlap = true, .recorded_reason = kOverlapping}},
+       {},
+       {"sorted"}},
+      {"acknowledged overlap is never kept",
+       {{"A"}},
+       {{.content = "A+", .recorded_reason = kOverlapping, .is_acknowledged = true}},
+       keep,
+       {"overlapping"}},
+      {"pending copy blocks no correction",
+       {own_a},
+       {{.content = "A*", .recorded_reason = kOverlapping}, {"A+", "A"}},
+       replace,
+       {"overlapping A", "sorted, retracts"}},
+      {"correction to withdrawn content",
+       {withdrawn_a, own_b},
+       {{"A", "B"}},
+       replace,
+       {"overlapping A"}},
+      {"revert to replaced content",
+       {{"A", State::kReplaced}, own_b},
+       {{"A", "B"}},
+       replace,
+       {"sorted, retracts"}},
+      {"changed copy of a withdrawn file",
+       {withdrawn_a},
+       {{.content = "B", .previous = "A", .is_copy = true}},
+       replace,
+       {"changed A"}},
       {"correction of a withdrawn file",
        {{"A", State::kWithdrawn}},
        {{"B", "A"}},
        replace,
        {"sorted"}},
-      {"old content stays under its alias", {copied_a}, {{"B", "A"}}, replace, {"sorted"}},
-      {"old content stays under a new name",
+      {"old content has an alias", {copied_a}, {{"B", "A"}}, replace, {"changed A"}},
+      {"a pattern does not keep both contents",
+       {copied_a},
+       {{"B", "A", true}},
+       replace,
+       {"changed A"}},
+      {"admission keeps both contents",
+       {copied_a},
+       {{.content = "B", .previous = "A", .is_admitted = true}},
+       {},
+       {"sorted"}},
+      {"old content arrives under a new name",
        {own_a},
        {{"B", "A"}, {"A"}},
        replace,
-       {"sorted", "alias A"}},
-      {"overlapping correction covers aliases",
+       {"changed A", "alias A"}},
+      {"small correction of content with an alias",
        {copied_a},
        {{"A+", "A"}},
        replace,
-       {"sorted, retracts"}},
+       {"changed A"}},
       {"two files swap their contents",
        {own_a, own_b},
        {{"B", "A"}, {"A", "B"}},
        replace,
-       {"alias B", "alias A"}},
+       {"changed A", "changed B"}},
       {"old content is in another output", {{"A"}}, {{"A+", "A"}}, replace, {"changed A"}},
       {"old content is being retracted",
        {{"A", State::kClaimed}},
@@ -174,7 +257,7 @@ TEST(SourceClassificationTest, AppliesTheFirstMatchingRule) {
        {own_a},
        {{"B", "A"}, {"A+"}},
        replace,
-       {"sorted, retracts", "sorted"}},
+       {"sorted, retracts", "overlapping A"}},
       {"overlap with the content of a pending correction",
        {own_a, {"B"}},
        {{"B+", "A"}, {"A+"}},

@@ -7,9 +7,14 @@
 #include <algorithm>
 
 #include "base/file_version.h"
+#include "base/shell_quoting.h"
 #include "dataset/name_conflicts.h"
+#include "dataset/partition_order.h"
+#include "dataset/pending_changes.h"
 #include "dataset/range_samples.h"
+#include "dataset/renamed_corrections.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_holders.h"
 #include "dataset/source_indexes.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
@@ -29,6 +34,17 @@ provenance::CandidateFilter make_candidate_filter(std::span<FileFacts* const> fi
   return provenance::CandidateFilter(sources);
 }
 
+// The order of the records decides that of equal keys. Blank lines change it for text too.
+bool has_other_order(const proto::SourceFile& file, const proto::SourceFile& recorded) {
+  return recorded.digest().ordered_checksum() != 0 && file.size_bytes() == recorded.size_bytes() &&
+         file.digest().ordered_checksum() != recorded.digest().ordered_checksum();
+}
+
+State get_retracted_state(const proto::Retraction& retraction) {
+  if (retraction.kind() == proto::Retraction::WITHDRAWN) return State::kWithdrawn;
+  return retraction.kind() == proto::Retraction::RESTORED ? State::kRestored : State::kReplaced;
+}
+
 class SourceLookup {
  public:
   SourceLookup(const PartitionView& view, std::span<const proto::SourceFile> files,
@@ -36,8 +52,8 @@ class SourceLookup {
       : view_(view), options_(options) {
     result_.files.reserve(files.size());
     for (const proto::SourceFile& file : files) result_.files.push_back({.file = &file});
-    for (const proto::Partition& partition : view.snapshot.partitions()) {
-      add_partition(partition);
+    for (const proto::Partition* const partition : list_ordered_partitions(view.snapshot)) {
+      add_partition(*partition);
     }
     for (const SourceKey& key : options.withdrawn_sources) states_[key] = State::kWithdrawn;
   }
@@ -49,7 +65,45 @@ class SourceLookup {
     return claimed_table_ids_.contains(key.first) ? State::kClaimed : State::kLive;
   }
 
-  Status find_previous_sources() {
+  bool is_live(const SourceKey& key) const {
+    return get_state(key) == State::kLive || get_state(key) == State::kClaimed;
+  }
+
+  // Requires: the previous and the equal sources are known.
+  void find_recorded_entries() {
+    absl::flat_hash_map<std::string_view, const proto::PendingFile*> own_entries;  // By URL.
+    absl::flat_hash_map<std::pair<uint64_t, uint64_t>, const proto::PendingFile*> overlaps;
+    for (const proto::Partition* const partition : shared_partitions_) {
+      for (const proto::PendingFile& entry : partition->pending_files()) {
+        if (!is_verdict(entry)) continue;
+        if (partition->name() == view_.partition.name()) own_entries[entry.file().url()] = &entry;
+        if (entry.reason() == proto::PendingFile::OVERLAPPING) {
+          overlaps.emplace(provenance::get_content_identity(entry.file()), &entry);
+        }
+      }
+    }
+    if (own_entries.empty() && overlaps.empty()) return;
+    for (FileFacts& facts : result_.files) {
+      const auto identity = provenance::get_content_identity(*facts.file);
+      const auto own = own_entries.find(facts.file->url());
+      if (own != own_entries.end() &&
+          provenance::get_content_identity(own->second->file()) == identity) {
+        const proto::PendingFile& entry = *own->second;
+        facts.is_acknowledged = entry.is_acknowledged();
+        // The withdrawal of the absent file has said that this one is its correction.
+        if (entry.reason() != proto::PendingFile::AMBIGUOUS || entry.is_acknowledged() ||
+            is_live(get_source_key(entry.related_source()))) {
+          facts.recorded_entry = &entry;
+        }
+      } else if (const auto overlap = overlaps.find(identity); overlap != overlaps.end() &&
+                                                               !has_records_at_url(facts) &&
+                                                               !restored_files_.contains(&facts)) {
+        facts.recorded_entry = overlap->second;
+      }
+    }
+  }
+
+  Status find_previous_sources(bool counts_order) {
     std::set<SourceKey> keys;
     for (const UrlRecord& record : result_.records) {
       if (record.has_previous_row()) keys.emplace(*record.previous_table_id, record.previous_index);
@@ -72,6 +126,8 @@ class SourceLookup {
       FileFacts& facts = result_.files[index];
       facts.previous = &add_source(entry->first, entry->second);
       facts.is_moved = own_row.is_moved();
+      facts.is_reordered = counts_order && !facts.is_moved && has_previous_content(facts) &&
+                           has_other_order(*facts.file, own_row.file());
       if (has_previous_content(facts)) continue;
       if (facts.is_moved) {
         facts.previous = nullptr;
@@ -82,7 +138,7 @@ class SourceLookup {
     for (const SourceKey& key : changed_keys_) {
       result_.sources[key].is_retractable = is_retractable(result_.sources[key]);
     }
-    return find_other_urls();
+    return {};
   }
 
   Status find_equal_sources() {
@@ -103,10 +159,16 @@ class SourceLookup {
     }
     RS_ASSIGN_OR_RETURN(const auto rows, read_rows(view_.root_url, keys));
     for (const auto& [key, row] : rows) {
-      if (row.has_original() || get_state(key) == State::kReplaced) continue;
+      if (row.has_original()) continue;
       for (FileFacts* const facts : files_by_checksum[get_identity_checksum(row.file().digest())]) {
         if (provenance::compare_sources(*facts->file, row.file()) != Relation::kEqual) continue;
-        facts->equal_sources.push_back(&add_source(key, row));
+        if (get_state(key) == State::kRestored) {
+          restored_files_.insert(facts);
+        } else if (get_state(key) == State::kReplaced) {
+          add_retracted_source(key, row, *facts);
+        } else {
+          facts->equal_sources.push_back(&add_source(key, row));
+        }
       }
     }
     return {};
@@ -123,7 +185,7 @@ class SourceLookup {
     if (files.empty()) return {};
     // A file gets one match from each comparison. The sources that may be retracted have their own,
     // so that they hide no other.
-    std::vector<std::pair<SourceKey, const proto::SourceRow*>> rows;
+    Rows rows;
     for (const SourceKey& key : changed_keys_) rows.emplace_back(key, &result_.sources[key].row);
     provenance::CandidateFilter filter = make_candidate_filter(files);
     match_rows(rows, files);
@@ -143,16 +205,15 @@ class SourceLookup {
           match_sizes(rows, files, partition->name() != view_.partition.name());
       }
     }
+    for (FileFacts* const facts : restored_files_) facts->retracted_source = nullptr;
     return {};
   }
 
   Status find_overlapping_ranges() {
     std::vector<FileFacts*> files;
     for (FileFacts& facts : result_.files) {
-      const bool is_new_url =
-          facts.previous == nullptr || provenance::has_no_records(facts.previous->row.file());
-      if (!provenance::has_no_records(*facts.file) && is_new_url && facts.equal_sources.empty() &&
-          facts.overlapping_sources.empty()) {
+      if (!provenance::has_no_records(*facts.file) && !has_records_at_url(facts) &&
+          facts.equal_sources.empty() && facts.overlapping_sources.empty()) {
         files.push_back(&facts);
       }
     }
@@ -187,7 +248,59 @@ class SourceLookup {
     return {};
   }
 
+  Status find_absent_sources(const proto::InputOptions& input_options) {
+    RS_ASSIGN_OR_RETURN(const AbsentSources absent,
+                        match_absent_sources(
+                            view_, input_options, *options_.listed_url_hashes,
+                            [&](const SourceKey& key) { return is_live(key); }, result_.files));
+    result_.has_absent_sources = absent.has_any;
+    std::set<SourceKey> keys;
+    for (const auto& [index, key] : absent.keys_by_file_index) keys.insert(key);
+    RS_ASSIGN_OR_RETURN(const auto rows, read_rows(view_.root_url, keys));
+    for (const auto& [index, key] : absent.keys_by_file_index) {
+      FileFacts& facts = result_.files[index];
+      if (!restored_files_.contains(&facts)) facts.absent_source = &add_source(key, rows.at(key));
+    }
+    return {};
+  }
+
+  // Covers each source whose withdrawal may be the step for a pending file.
+  Status find_holders() {
+    std::set<SourceKey> keys = changed_keys_;
+    for (const FileFacts& facts : result_.files) {
+      for (const KnownSource* const source : facts.overlapping_sources) {
+        keys.insert(get_source_key(source->id));
+      }
+      for (const KnownSource* const source : facts.equal_sources) {
+        if (source->row.file().digest().checksum() == facts.file->digest().checksum()) continue;
+        keys.insert(get_source_key(source->id));
+      }
+      if (facts.absent_source != nullptr) keys.insert(get_source_key(facts.absent_source->id));
+    }
+    RS_ASSIGN_OR_RETURN(auto holders_by_source, list_holding_files(view_, keys));
+    for (auto& [key, holders] : holders_by_source)
+      result_.sources[key].holders = std::move(holders);
+    for (FileFacts& facts : result_.files) {
+      facts.is_original =
+          facts.previous != nullptr && !facts.previous->holders.empty() &&
+          facts.previous->holders[0] == HoldingFile{view_.partition.name(), facts.file->url()};
+    }
+    return {};
+  }
+
  private:
+  using Rows = std::vector<std::pair<SourceKey, const proto::SourceRow*>>;
+
+  static bool has_records_at_url(const FileFacts& facts) {
+    return facts.previous != nullptr && !provenance::has_no_records(facts.previous->row.file());
+  }
+
+  void add_retracted_source(const SourceKey& key, const proto::SourceRow& row, FileFacts& facts) {
+    const KnownSource& source = add_source(key, row);
+    const bool is_earlier_version = !source.is_foreign && row.file().url() == facts.file->url();
+    if (!is_earlier_version) facts.retracted_source = &source;
+  }
+
   // Whether a retracted source, whose records the ranges of `output` still have, explains the
   // file's relation to one of them.
   Result<bool> has_retracted_records(const proto::SourceFile& file,
@@ -213,8 +326,7 @@ class SourceLookup {
       partitions_by_table_[table_id] = &partition;
     }
     for (const proto::Retraction& retraction : partition.retractions()) {
-      states_[get_source_key(retraction.source())] =
-          retraction.kind() == proto::Retraction::WITHDRAWN ? State::kWithdrawn : State::kReplaced;
+      states_[get_source_key(retraction.source())] = get_retracted_state(retraction);
     }
     const proto::Transaction* const open = find_open_transaction(view_.snapshot, partition.name());
     if (open == nullptr || partition.name() == view_.partition.name()) return;
@@ -233,8 +345,7 @@ class SourceLookup {
                      .partition = partition.name(),
                      .row = row,
                      .state = state,
-                     .is_foreign = partition.name() != view_.partition.name(),
-                     .is_expired = partition.is_expired()};
+                     .is_foreign = partition.name() != view_.partition.name()};
     return entry->second;
   }
 
@@ -245,51 +356,36 @@ class SourceLookup {
              can_retract_by_index(view_.snapshot, view_.partition.name(), source.id)));
   }
 
-  // A URL whose present content was read counts for that content, and not for its last row.
-  Status find_other_urls() {
-    std::vector<proto::SourceId> ids;
-    for (const SourceKey& key : changed_keys_) ids.push_back(result_.sources[key].id);
-    RS_ASSIGN_OR_RETURN(const auto holders, find_content_holders(view_, ids));
-    if (holders.empty()) return {};
-    absl::flat_hash_set<uint64_t> read_url_hashes;
-    for (const FileFacts& facts : result_.files) {
-      read_url_hashes.insert(hash_url(facts.file->url()));
-    }
-    for (const proto::PendingFile& pending : view_.partition.pending_files()) {
-      if (pending.file().has_digest() && pending.conditions_hash() != 0) {
-        read_url_hashes.insert(hash_url(pending.file().url()));
-      }
-    }
-    absl::flat_hash_set<uint64_t> held_hashes;
-    for (const ContentHolder& holder : holders) {
-      const bool is_own =
-          partitions_by_table_.at(holder.row.table_id())->name() == view_.partition.name();
-      if (is_own && !options_.is_own_holder_present(holder)) continue;
-      if (!read_url_hashes.contains(holder.url_hash)) held_hashes.insert(holder.source_hash);
-    }
-    for (const SourceKey& key : changed_keys_) {
-      KnownSource& source = result_.sources[key];
-      source.has_other_url = held_hashes.contains(hash_source_id(source.id));
-    }
-    return {};
-  }
-
   std::span<const proto::Partition* const> list_near_partitions() const {
     const std::span<const proto::Partition* const> partitions = shared_partitions_;
     const size_t count = std::min(partitions.size(), kOverlapPartitionCount + 1);
     const size_t own_index = std::ranges::count_if(partitions, [&](const proto::Partition* other) {
-      return other->name() < view_.partition.name();
+      return compare_partitions(*other, view_.partition) < 0;
     });
     const size_t first_index = own_index - std::min(own_index, count / 2);
     return partitions.subspan(std::min(first_index, partitions.size() - count), count);
   }
 
-  void match_rows(std::vector<std::pair<SourceKey, const proto::SourceRow*>>& rows,
-                  std::span<FileFacts* const> files) {
-    std::erase_if(rows, [&](const auto& entry) {
-      const State state = get_state(entry.first);
-      return state == State::kReplaced || state == State::kWithdrawn;
+  // Leaves only the live ones in `rows`.
+  void match_rows(Rows& rows, std::span<FileFacts* const> files) {
+    const auto first_retracted = std::stable_partition(
+        rows.begin(), rows.end(), [&](const auto& entry) { return is_live(entry.first); });
+    Rows retracted_rows(first_retracted, rows.end());
+    rows.erase(first_retracted, rows.end());
+    std::erase_if(retracted_rows,
+                  [&](const auto& entry) { return get_state(entry.first) == State::kRestored; });
+    visit_matches(retracted_rows, files, [&](FileFacts& facts, const auto& entry, Relation) {
+      add_retracted_source(entry.first, *entry.second, facts);
     });
+    visit_matches(rows, files, [&](FileFacts& facts, const auto& entry, Relation relation) {
+      // A source without a digest is in no checksum index.
+      (relation == Relation::kEqual ? facts.equal_sources : facts.overlapping_sources)
+          .push_back(&add_source(entry.first, *entry.second));
+    });
+  }
+
+  static void visit_matches(const Rows& rows, std::span<FileFacts* const> files,
+                            const auto& visit_match) {
     if (rows.empty()) return;
     std::vector<provenance::Source> sources;
     sources.reserve(rows.size() + files.size());
@@ -301,11 +397,7 @@ class SourceLookup {
     for (size_t index = 0; index < files.size(); ++index) {
       const provenance::SourceMatch& match = matches[rows.size() + index];
       if (match.relation == Relation::kDifferent) continue;
-      const auto& [key, row] = rows[match.earlier_index];
-      // A source without a digest is in no checksum index.
-      (match.relation == Relation::kEqual ? files[index]->equal_sources
-                                          : files[index]->overlapping_sources)
-          .push_back(&add_source(key, *row));
+      visit_match(*files[index], rows[match.earlier_index], match.relation);
     }
   }
 
@@ -338,6 +430,7 @@ class SourceLookup {
   absl::flat_hash_map<SourceKey, State> states_;  // Of the sources that are or will be retracted.
   absl::flat_hash_set<std::string> claimed_table_ids_;
   std::set<SourceKey> changed_keys_;  // Of the previous sources whose URLs have other content.
+  absl::flat_hash_set<FileFacts*> restored_files_;  // They have the content of a restored source.
   std::map<const proto::DatasetOutput*, std::map<SourceKey, proto::SourceRow>> retracted_rows_;
 };
 
@@ -357,7 +450,7 @@ void mark_orphaned_files(const PartitionView& view, std::span<FileFacts> files) 
     }
   }
   for (FileFacts& facts : files) {
-    facts.is_orphaned =
+    facts.is_orphaned |=
         urls.contains(facts.file->url()) || checksums.contains(facts.file->digest().checksum());
   }
 }
@@ -370,20 +463,25 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
   if (files.empty()) return LookupResult();
   SourceLookup lookup(view, files, options);
   LookupResult& result = lookup.get_result();
-  mark_orphaned_files(view, result.files);
-  for (FileFacts& facts : result.files) {
-    facts.allows_overlap = input::allows_overlap(request.input_options(), facts.file->url());
-  }
   RS_ASSIGN_OR_RETURN(result.records, find_url_records(view, request, files));
-  RS_RETURN_IF_ERROR(lookup.find_previous_sources());
+  for (size_t index = 0; index < files.size(); ++index) {
+    FileFacts& facts = result.files[index];
+    facts.allows_overlap = input::allows_overlap(request.input_options(), facts.file->url());
+    facts.is_admitted = facts.allows_overlap && options.is_admitted(facts.file->url());
+    facts.is_orphaned = result.records[index].is_orphaned;
+  }
+  mark_orphaned_files(view, result.files);
+  RS_RETURN_IF_ERROR(lookup.find_previous_sources(request.stable() && !options.are_files_sorted));
   RS_RETURN_IF_ERROR(lookup.find_equal_sources());
   RS_RETURN_IF_ERROR(lookup.find_overlapping_sources());
   RS_RETURN_IF_ERROR(lookup.find_overlapping_ranges());
-  const auto is_live = [&](const SourceKey& key) {
-    return lookup.get_state(key) == State::kLive || lookup.get_state(key) == State::kClaimed;
-  };
   if (!options.are_files_sorted) {
+    const auto is_live = [&](const SourceKey& key) { return lookup.is_live(key); };
     RS_RETURN_IF_ERROR(find_name_conflicts(view, request, options, is_live, result));
+    if (options.listed_url_hashes != nullptr)
+      RS_RETURN_IF_ERROR(lookup.find_absent_sources(request.input_options()));
+    RS_RETURN_IF_ERROR(lookup.find_holders());
+    lookup.find_recorded_entries();
   }
   // A rebuild may read a source from a file that another partition has recorded as its alias.
   for (size_t index = 0; index < files.size(); ++index) {
@@ -393,6 +491,13 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
     }
   }
   return std::move(result);
+}
+
+bool has_exact_overlap_pattern(const proto::InputOptions& options, const std::string& url) {
+  const std::string glob = escape_glob(url);
+  return std::ranges::any_of(options.overlap_patterns(), [&](const std::string& pattern) {
+    return pattern == url || pattern == glob;
+  });
 }
 
 Result<std::vector<bool>> find_committed_content(const PartitionView& view,

@@ -1,6 +1,8 @@
 // Finds in the source tables what source_classification.h needs to know of some files.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <functional>
 #include <map>
@@ -28,13 +30,10 @@ struct LookupOptions {
   // Likewise for a source of any partition, if its output's source column permits it.
   std::function<bool(const SourceKey&)> retracts_by_index = [](const SourceKey&) { return false; };
   std::set<SourceKey> withdrawn_sources;
-  // A file of the partition itself keeps no source alive once it is renamed or removed. One of
-  // another partition does, since that may be archived.
-  std::function<bool(const ContentHolder&)> is_own_holder_present = [](const ContentHolder&) {
-    return true;
-  };
-  // Whether a listing of the partition's input has shown that it lacks this recorded file.
-  std::function<bool(std::string_view)> is_url_absent = [](std::string_view) { return false; };
+  // hash_url of each file of a complete listing of the partition's input. Null: there is none.
+  const absl::flat_hash_set<uint64_t>* listed_url_hashes = nullptr;
+  // Whether the command has the absolute URL of this file in --allow-overlap.
+  std::function<bool(const std::string&)> is_admitted = [](const std::string&) { return false; };
   std::set<std::string_view> named_directory_urls;  // Of the inputs in the command, if known.
   // The files are those of an adopted output, so only a source that they match counts.
   bool are_files_sorted = false;
@@ -51,11 +50,15 @@ struct LookupResult {
   std::deque<std::string> ambiguities;
   // By the URL of an absent recorded file, the file that has its name with another compression.
   std::map<std::string, std::string> renamed_urls;
+  bool has_absent_sources = false;  // Any other new file may be the correction of one.
 };
 
+// Returns whether a pattern of --allow-overlap is `url` itself. Any other pattern may be meant for
+// all files of a kind, and not for one pending file.
+bool has_exact_overlap_pattern(const proto::InputOptions& options, const std::string& url);
+
 // Finds equal sources in all partitions that share sources with the view's. Finds overlapping ones
-// and ranges in the view's partition and in the kOverlapPartitionCount partitions nearest to it in
-// name order.
+// and ranges in the view's partition and in the kOverlapPartitionCount partitions nearest to it.
 inline constexpr size_t kOverlapPartitionCount = 31;
 Result<LookupResult> look_up_sources(const PartitionView& view, const proto::JobRequest& request,
                                      std::span<const proto::SourceFile> files,

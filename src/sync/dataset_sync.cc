@@ -15,13 +15,13 @@
 #include "input/file_names.h"
 #include "output/manifest.h"
 #include "storage/url.h"
-#include "sync/abandoned_sources.h"
 #include "sync/compaction.h"
 #include "sync/input_roots.h"
 #include "sync/input_templates.h"
 #include "sync/output_checks.h"
 #include "sync/partition_checks.h"
 #include "sync/path_template.h"
+#include "sync/recorded_targets.h"
 
 namespace rangesort::sync {
 namespace {
@@ -79,8 +79,7 @@ class DatasetSync {
     }
     // The second pass ends the entries that a later partition's commit has resolved.
     if (sync_targets(/*is_second_pass=*/false) && !options_.is_dry_run) {
-      RS_ASSIGN_OR_RETURN(const bool is_known, retract_abandoned_sources());
-      if (is_known) sync_targets(/*is_second_pass=*/true);
+      sync_targets(/*is_second_pass=*/true);
     }
     RS_RETURN_IF_ERROR(check_live_outputs());
     merge_late_outputs();
@@ -104,7 +103,7 @@ class DatasetSync {
 
   Status open_dataset() {
     Result<Log> log = Log::open(options_.root_url, options_.dataset_id);
-    const bool is_new = absl::IsNotFound(log.status());
+    const bool is_new = absl::IsNotFound(log.status()) && !has_only_recorded_inputs(options_);
     if (is_new) {
       if (!options_.night) RS_RETURN_IF_ERROR(check_root_is_empty(options_.root_url));
       if (!options_.is_dry_run) RS_RETURN_IF_ERROR(cluster_.check_root_is_available());
@@ -115,7 +114,9 @@ class DatasetSync {
     }
     verified_bytes_ = choose_verified_bytes(options_, planned_snapshot_);
     apply_settings(options_, *planned_snapshot_.mutable_settings());
-    if (options_.is_dry_run || (is_new && !options_.night)) return {};
+    if (options_.is_dry_run || (is_new && !options_.night) || has_only_recorded_inputs(options_)) {
+      return {};
+    }
     RS_ASSIGN_OR_RETURN(log_, dataset::adopt_outputs(options_.root_url, make_adoption_options()));
     if (options_.night && !options_.name_template.empty()) RS_RETURN_IF_ERROR(record_first_night());
     planned_snapshot_ = log_->get_snapshot();
@@ -158,7 +159,10 @@ class DatasetSync {
 
   Status select_partitions() {
     RS_RETURN_IF_ERROR(check_input_roots(options_, planned_snapshot_));
-    RS_ASSIGN_OR_RETURN(PartitionSelection selection, select_targets(options_, planned_snapshot_));
+    RS_ASSIGN_OR_RETURN(PartitionSelection selection,
+                        has_only_recorded_inputs(options_)
+                            ? select_recorded_targets(options_, planned_snapshot_)
+                            : select_targets(options_, planned_snapshot_));
     for (const std::string& notice : selection.notices) console::print_notice(notice);
     targets_ = std::move(selection.targets);
     current_templates_ = std::move(selection.current_templates);
@@ -246,23 +250,6 @@ class DatasetSync {
       }
       return changes;
     });
-  }
-
-  // Returns false if the outcome of a job is unknown.
-  Result<bool> retract_abandoned_sources() {
-    RS_ASSIGN_OR_RETURN(RetractionsByPartition retractions,
-                        find_abandoned_sources(options_.root_url, get_snapshot(), targets_));
-    for (size_t index = 0; index < targets_.size(); ++index) {
-      PartitionResult& result = result_.partitions[index];
-      if (!retractions.contains(result.name) || !result.status.ok() ||
-          targets_[index].is_preparation)
-        continue;
-      PartitionTarget target = targets_[index];
-      target.withdrawals = std::move(retractions[result.name]);
-      sync_partition(*log_, cluster_, target, stop_.get_token(), result);
-      if (result.has_unknown_job) return false;
-    }
-    return true;
   }
 
   bool needs_second_pass(const PartitionResult& result) const {

@@ -78,6 +78,7 @@ Status remove_known_files(const dataset::PartitionView& view, const proto::JobRe
   for (size_t index = 0; index < files.size(); ++index) {
     proto::InputFile& file = files[index];
     const dataset::UrlRecord& record = records[index];
+    listing.files_hash += dataset::hash_file_version(file);
     if (record.source_hash) {
       listing.known_source_hashes.push_back(*record.source_hash);
       if (withdrawn_hashes.contains(*record.source_hash)) {

@@ -31,6 +31,7 @@ struct PartitionListing {
   std::vector<proto::PendingFile> unchanged_pending_files;
   std::vector<uint64_t> known_source_hashes;  // See dataset::hash_source_id.
   std::vector<std::string> withdrawn_urls;
+  uint64_t files_hash = 0;  // The sum of dataset::hash_file_version of all files, known or not.
 };
 
 // Opens no file that the log knows, as a source or as a pending file.

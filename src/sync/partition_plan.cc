@@ -37,6 +37,7 @@ struct Outcome {
   std::vector<proto::Retraction> replacements;
   std::vector<proto::MovedSource> moved_sources;
   std::map<std::string, std::string> renamed_urls;
+  bool has_absent_sources = false;
 };
 
 class PartitionPlanner {
@@ -53,6 +54,7 @@ class PartitionPlanner {
   Result<PartitionPlan> make_plan() && {
     RS_RETURN_IF_ERROR(list_input());
     plan_.listing_hash = hash_listing(listing_);
+    plan_.files_hash = listing_.files_hash;
     if (target_.is_only_listed) return std::move(plan_);
     if (target_.is_preparation) {
       plan_.unsorted_file_count =
@@ -66,12 +68,8 @@ class PartitionPlanner {
                                                                   outcome_.renamed_urls));
       return std::move(plan_);
     }
-    RS_ASSIGN_OR_RETURN(remaining_entries_, find_remaining_entries(view_, request_, listing_));
-    if (target_.has_searched_former_inputs) {
-      std::erase_if(remaining_entries_, [](const PendingFile& entry) {
-        return entry.reason() == PendingFile::UNLISTED;
-      });
-    }
+    RS_ASSIGN_OR_RETURN(remaining_entries_,
+                        find_remaining_entries(view_, target_, request_, listing_, cache_));
     if (is_first_) {
       plan_first_output();
     } else {
@@ -138,11 +136,9 @@ class PartitionPlanner {
   dataset::LookupOptions make_lookup_options(const absl::flat_hash_set<uint64_t>& listed_hashes,
                                              bool allows_corrections) const {
     dataset::LookupOptions options;
-    options.is_own_holder_present = [&](const dataset::ContentHolder& holder) {
-      return listed_hashes.contains(holder.url_hash);
-    };
-    options.is_url_absent = [&](std::string_view url) {
-      return listing_.input.is_complete && !listed_hashes.contains(dataset::hash_url(url));
+    if (listing_.input.is_complete) options.listed_url_hashes = &listed_hashes;
+    options.is_admitted = [&](const std::string& url) {
+      return dataset::has_exact_overlap_pattern(target_.request.input_options(), url);
     };
     for (const std::string& url : target_.request.input_urls()) {
       options.named_directory_urls.insert(input::get_root_url(url));
@@ -150,15 +146,14 @@ class PartitionPlanner {
     for (const proto::Retraction& withdrawal : target_.withdrawals) {
       options.withdrawn_sources.insert(dataset::get_source_key(withdrawal.source()));
     }
-    if (allows_corrections && plan_.deleted_paths.empty() && target_.replaces_changed_files &&
-        stores_sources()) {
+    if (!allows_corrections || !plan_.deleted_paths.empty() || !target_.replaces_changed_files) {
+      return options;
+    }
+    if (stores_sources()) {
       options.retracts_by_index = [](const dataset::SourceKey&) { return true; };
     }
     for (const proto::DatasetOutput& output : partition_.outputs()) {
-      if (allows_corrections && plan_.deleted_paths.empty() &&
-          (target_.replaces_changed_files || rebuilt_paths_.contains(output.path()))) {
-        options.retractable_table_ids.insert(output.table_ids().begin(), output.table_ids().end());
-      }
+      options.retractable_table_ids.insert(output.table_ids().begin(), output.table_ids().end());
     }
     return options;
   }
@@ -174,9 +169,10 @@ class PartitionPlanner {
     size_t read_count = is_first_ ? 0 : std::min(files.size(), changed_count + kStorageConcurrency);
     for (;;) {
       RS_RETURN_IF_ERROR(classify_first_files(read_count, allows_corrections));
-      // Any file may be the copy that keeps a source alive, or that a rebuild needs.
+      // Any file may be a copy that holds a source or that a rebuild needs, or a correction.
       const bool needs_all = !outcome_.replacements.empty() || !rebuilt_paths_.empty() ||
-                             !target_.withdrawals.empty() || outcome_.unsorted_urls.empty();
+                             !target_.withdrawals.empty() || outcome_.unsorted_urls.empty() ||
+                             outcome_.has_absent_sources;
       if (is_first_ || read_count == files.size() || !needs_all) break;
       read_count = std::min(files.size(), read_count * kBatchGrowthFactor);
     }
@@ -220,6 +216,7 @@ class PartitionPlanner {
                                            proto::DUPLICATES_KEEP,
                        .is_expired = partition_.is_expired()});
     outcome_.renamed_urls = lookup.renamed_urls;
+    outcome_.has_absent_sources = lookup.has_absent_sources;
     outcome_.replacements = dataset::list_replacements(lookup.files, verdicts);
     for (size_t index = 0; index < contents.size(); ++index) {
       const Verdict& verdict = verdicts[index];
@@ -248,14 +245,16 @@ class PartitionPlanner {
     }
     PendingFile& pending = outcome_.pending_files.emplace_back(
         dataset::make_pending_url(file.url(), PendingFile::OMITTED, get_message(error)));
-    if (!input::is_malformed_input(error)) return;
+    if (!input::is_malformed_input(error)) {
+      return pending.set_listing_hash(dataset::hash_url(file.version()));
+    }
     pending.mutable_file()->set_version(file.version());
     pending.set_conditions_hash(hash);
   }
 
   void add_missed_entry(const std::string& message) {
     outcome_.pending_files.push_back(
-        dataset::make_pending_url(request_.input_urls(0), PendingFile::MISSED, message));
+        dataset::make_missed_input(request_.input_urls(0), listing_.files_hash, message));
   }
 
   void plan_first_output() {
@@ -341,7 +340,6 @@ class PartitionPlanner {
     transaction.mutable_moved_sources()->Add(outcome_.moved_sources.begin(),
                                              outcome_.moved_sources.end());
     transaction.set_is_withdrawal(!target_.withdrawals.empty() && outcome_.replacements.empty());
-    transaction.set_replaces_changed_files(!rebuilt_paths_.empty());
     choose_superseded_outputs(view_, rebuilt_paths_, stores_sources(), transaction);
     RS_ASSIGN_OR_RETURN(const std::vector<std::string> urls,
                         locate_kept_sources(view_, transaction, request_, listing_, stop_token_));

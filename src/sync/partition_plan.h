@@ -26,6 +26,7 @@ struct PartitionPlan {
   std::vector<uint64_t> job_file_hashes;         // For FileCache.mapped_hashes.
 
   uint64_t listing_hash = 0;  // Of the files that are no sources yet, and of a refusal.
+  uint64_t files_hash = 0;    // As in PartitionListing.
   size_t unsorted_file_count = 0;
   bool has_input = false;         // A file has records, or is excluded, bad or pending.
   bool is_input_refused = false;  // No job can list it.

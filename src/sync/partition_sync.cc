@@ -148,8 +148,8 @@ class PartitionSync {
     const proto::Partition* const partition =
         dataset::find_partition(log_.get_snapshot(), target_.name);
     if (partition == nullptr) {
-      *plan.pending.add_added() = dataset::make_pending_url(
-          plan.job_request->input_urls(0), proto::PendingFile::MISSED, get_message(cause));
+      *plan.pending.add_added() = dataset::make_missed_input(plan.job_request->input_urls(0),
+                                                             plan.files_hash, get_message(cause));
     }
     return record_plan(plan, /*begins=*/false).status();
   }
@@ -370,12 +370,12 @@ class PartitionSync {
       aborted_status_ = change_error_code(outcome.status, StatusCode::kAborted);
       return {};
     }
-    if (outcome.job.job_id().empty()) return handle_refusal(transaction, request, outcome.status);
+    if (outcome.job.job_id().empty()) return handle_refusal(plan, outcome.status);
     if (std::cmp_less(outcome.job.bad_files_size(), plan.unsorted_file_count) &&
         outcome.job.has_error()) {
       RS_RETURN_IF_ERROR(
-          record_missed_input(request, fmt::format("job_id={} has failed: {}", outcome.job.job_id(),
-                                                   outcome.job.error().message())));
+          record_missed_input(plan, fmt::format("job_id={} has failed: {}", outcome.job.job_id(),
+                                                outcome.job.error().message())));
     }
     // The claim stays, and with it the job's ranges, unless another cluster wants the partition.
     RS_RETURN_IF_ERROR(dataset::release_lease(log_.get_root_url(), transaction.transaction_id()));
@@ -386,13 +386,13 @@ class PartitionSync {
   }
 
   // The files of a first output have no entries of their own, and may be removed before a repeat.
-  Status record_missed_input(const proto::JobRequest& request, const std::string& message) {
+  Status record_missed_input(const PartitionPlan& plan, const std::string& message) {
     return log_.append([&](const proto::DatasetSnapshot& head) {
       const proto::Partition& partition = *dataset::find_partition(head, target_.name);
       std::vector<proto::PendingFile> entries(partition.pending_files().begin(),
                                               partition.pending_files().end());
       entries.push_back(
-          dataset::make_pending_url(request.input_urls(0), proto::PendingFile::MISSED, message));
+          dataset::make_missed_input(plan.job_request->input_urls(0), plan.files_hash, message));
       Changes changes(1);
       *changes[0].mutable_pending() = dataset::make_pending_change(partition, entries);
       const bool is_needed = partition.outputs().empty() && !partition.is_expired() &&
@@ -401,9 +401,9 @@ class PartitionSync {
     });
   }
 
-  Status handle_refusal(const proto::Transaction& transaction, const proto::JobRequest& request,
-                        const Status& refusal) {
-    RS_ASSIGN_OR_RETURN(const auto job, cluster_.find_open_job(request.output_url()));
+  Status handle_refusal(const PartitionPlan& plan, const Status& refusal) {
+    const proto::Transaction& transaction = *plan.transaction;
+    RS_ASSIGN_OR_RETURN(const auto job, cluster_.find_open_job(plan.job_request->output_url()));
     // Only a continued transaction has a begin_version. Its job may have another command's options.
     if (job && proto::is_unfinished(job->state()) && transaction.begin_version() != 0) {
       return wait_for_job(transaction, *job);
@@ -411,7 +411,7 @@ class PartitionSync {
     RS_RETURN_IF_ERROR(dataset::abort_transaction(log_, transaction.transaction_id()));
     // The input has changed since the plan.
     if (get_attached_reason(refusal) == kReasonAllSorted && job_count_ < kMaxJobCount) return {};
-    RS_RETURN_IF_ERROR(record_missed_input(request, get_message(refusal)));
+    RS_RETURN_IF_ERROR(record_missed_input(plan, get_message(refusal)));
     return refusal;
   }
 

@@ -7,6 +7,7 @@
 #include "base/upload_name.h"
 #include "dataset/file_repair.h"
 #include "dataset/pending_changes.h"
+#include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
@@ -20,6 +21,13 @@ using proto::PendingFile;
 // An upload ends, and a bad file may be repaired, under such a variant of its name.
 std::string_view get_final_name(std::string_view url) {
   return remove_compression_extension(remove_upload_suffix(url));
+}
+
+// Whether the entry is that of a file which was listed, and which no command has looked at since.
+bool is_unread(const PendingFile& pending) {
+  return pending.reason() == PendingFile::VANISHED
+             ? pending.is_absent()
+             : pending.reason() == PendingFile::LATE && pending.message().empty();
 }
 
 class ListedNames {
@@ -39,7 +47,14 @@ class ListedNames {
   bool has_file(const PendingFile& pending) const {
     const std::string& url = pending.file().url();
     return urls_.contains(url) ||
-           (pending.reason() == PendingFile::OMITTED && final_names_.contains(get_final_name(url)));
+           ((pending.reason() == PendingFile::OMITTED || is_unread(pending)) &&
+            final_names_.contains(get_final_name(url)));
+  }
+
+  bool has_file_below(const std::string& input_url) const {
+    return std::ranges::any_of(urls_, [&](std::string_view url) {
+      return input::is_matched_by_glob(input_url, std::string(url));
+    });
   }
 
   bool has_unsorted_file(const PendingFile& pending) const {
@@ -98,7 +113,7 @@ PendingFile make_unrepaired_entry(const PendingFile& omitted) {
   PendingFile entry = dataset::make_pending_url(
       omitted.file().url(), PendingFile::UNREPAIRED,
       omitted.readable_head().record_hashes().empty()
-          ? "the file that has replaced it is a copy of a sorted one"
+          ? "it had no readable record, so nothing shows that the file under its name repairs it"
           : "the file that has replaced it does not start with its readable records");
   *entry.mutable_readable_head() = omitted.readable_head();
   return entry;
@@ -110,15 +125,67 @@ bool is_retracted(const proto::DatasetSnapshot& snapshot, const proto::SourceId&
   });
 }
 
+// Returns the URLs of the listed files that have another version, and whose content is not known.
+absl::flat_hash_set<std::string_view> list_unread_urls(const PartitionListing& listing,
+                                                       const proto::JobRequest& request,
+                                                       const FileCache& cache) {
+  absl::flat_hash_set<std::string_view> urls;
+  for (const proto::InputFile& file : listing.input.files) {
+    if (!cache.contents.contains(dataset::hash_read_conditions(file, request))) {
+      urls.insert(file.url());
+    }
+  }
+  return urls;
+}
+
+// Requires: the target has searched the former inputs, and `pending` is of one.
+bool has_unlisted_input_vanished(const dataset::PartitionView& view, const PartitionTarget& target,
+                                 const proto::JobRequest& request, const ListedNames& names,
+                                 const PendingFile& pending) {
+  const std::string& url = pending.file().url();
+  const auto is_own_template = [&](const proto::InputTemplate& input) {
+    return pending.message().ends_with(input.text());
+  };
+  return std::ranges::any_of(view.snapshot.settings().input_templates(), is_own_template) &&
+         std::ranges::none_of(
+             target.unlisted_files,
+             [&](const PendingFile& entry) { return entry.file().url() == url; }) &&
+         std::ranges::count(request.input_urls(), url) == 0 && !names.has_file_below(url) &&
+         !input::is_input_url_excluded(request.input_options(), url, /*is_file=*/false);
+}
+
+PendingFile make_vanished_entry(PendingFile pending) {
+  pending.set_message(
+      fmt::format("it was {}, and is gone", dataset::get_reason_name(pending.reason())));
+  pending.set_reason(PendingFile::VANISHED);
+  pending.set_is_absent(true);
+  pending.clear_listing_hash();
+  return pending;
+}
+
 }  // namespace
 
 Result<std::vector<PendingFile>> find_remaining_entries(const dataset::PartitionView& view,
+                                                        const PartitionTarget& target,
                                                         const proto::JobRequest& request,
-                                                        const PartitionListing& listing) {
+                                                        const PartitionListing& listing,
+                                                        const FileCache& cache) {
   std::vector<PendingFile> entries;
   if (view.partition.pending_files().empty()) return entries;
   const ListedNames names(listing.input);
+  const input::InputMatcher matcher(request);
+  const auto unread_urls = list_unread_urls(listing, request, cache);
   RS_ASSIGN_OR_RETURN(auto repairs, find_repairs(view));
+  const auto is_absent = [&](const PendingFile& pending) {
+    return listing.input.is_complete && !names.has_file(pending) &&
+           matcher.is_selected(pending.file().url());
+  };
+  const auto has_vanished = [&](const PendingFile& pending) {
+    if (pending.is_acknowledged()) return false;
+    if (pending.reason() == PendingFile::LATE) return is_unread(pending) && is_absent(pending);
+    return pending.reason() == PendingFile::UNLISTED && target.has_searched_former_inputs &&
+           has_unlisted_input_vanished(view, target, request, names, pending);
+  };
   const auto has_ended = [&](const PendingFile& pending) {
     const std::string& url = pending.file().url();
     const auto is_excluded = [&] {
@@ -138,25 +205,34 @@ Result<std::vector<PendingFile>> find_remaining_entries(const dataset::Partition
              std::ranges::count(listing.withdrawn_urls, url) > 0;
     }
     if (pending.reason() == PendingFile::LATE && listing.input.is_complete) return true;
-    return dataset::is_ended_by_url(pending) && (names.has_file(pending) || is_excluded());
+    if (pending.reason() == PendingFile::UNLISTED) return target.has_searched_former_inputs;
+    if (dataset::is_verdict(pending) && unread_urls.contains(url)) return false;
+    return (dataset::is_ended_by_url(pending) || is_unread(pending)) &&
+           (names.has_file(pending) || is_excluded());
   };
-  std::vector<const PendingFile*> read_entries;  // Their content may be committed elsewhere.
+  std::vector<PendingFile> read_entries;  // Their content may be committed elsewhere.
   std::vector<proto::SourceFile> contents;
-  for (const PendingFile& pending : view.partition.pending_files()) {
-    if (has_ended(pending)) continue;
-    if (pending.reason() == PendingFile::OMITTED && repairs[&pending] == Repair::kOtherFile) {
+  for (const PendingFile& recorded : view.partition.pending_files()) {
+    const bool is_vanished = has_vanished(recorded);
+    if (!is_vanished && has_ended(recorded)) continue;
+    PendingFile pending = is_vanished ? make_vanished_entry(recorded) : recorded;
+    if (dataset::is_verdict(pending) || pending.reason() == PendingFile::ORPHANED) {
+      pending.set_is_absent(is_absent(pending));
+    }
+    if (pending.reason() == PendingFile::OMITTED && repairs[&recorded] == Repair::kOtherFile) {
       entries.push_back(make_unrepaired_entry(pending));
     } else if (pending.file().has_digest() && !pending.is_acknowledged() &&
-               pending.reason() != PendingFile::DUPLICATED) {
-      read_entries.push_back(&pending);
+               pending.reason() != PendingFile::DUPLICATED &&
+               !unread_urls.contains(pending.file().url())) {
       contents.push_back(pending.file());
+      read_entries.push_back(std::move(pending));
     } else {
-      entries.push_back(pending);
+      entries.push_back(std::move(pending));
     }
   }
   RS_ASSIGN_OR_RETURN(const auto is_committed, dataset::find_committed_content(view, contents));
   for (size_t index = 0; index < read_entries.size(); ++index) {
-    if (!is_committed[index]) entries.push_back(*read_entries[index]);
+    if (!is_committed[index]) entries.push_back(std::move(read_entries[index]));
   }
   return entries;
 }

@@ -7,14 +7,18 @@
 #include "base/status.h"
 #include "dataset/known_files.h"
 #include "sync/partition_listing.h"
+#include "sync/partition_selection.h"
 
 namespace rangesort::sync {
 
 // Returns the recorded entries that stay, besides those that the caller derives from the listed
-// files. The absence of a file ends no entry but a late one.
+// files that `cache` has, and from the target's unlisted ones. The absence of a file ends no entry:
+// a late or unlisted one becomes vanished.
 Result<std::vector<proto::PendingFile>> find_remaining_entries(const dataset::PartitionView& view,
+                                                               const PartitionTarget& target,
                                                                const proto::JobRequest& request,
-                                                               const PartitionListing& listing);
+                                                               const PartitionListing& listing,
+                                                               const FileCache& cache);
 
 // Gives each entry of a malformed file its readable_head: that of the partition's earlier entry for
 // its URL, or else the file's.

@@ -34,8 +34,7 @@ const proto::Partition& get_partition(const SyncResult& result, const std::strin
 
 // A transaction that another command has begun since is for files that have arrived since.
 bool is_incomplete(const proto::Partition& partition) {
-  return !partition.name().empty() &&
-         !dataset::describe_problems(proto::DatasetSnapshot::default_instance(), partition).empty();
+  return !partition.name().empty() && dataset::lacks_files(partition);
 }
 
 ExitStatus get_partition_status(const SyncResult& result, const PartitionResult& partition) {
@@ -140,7 +139,8 @@ void print_problems(const SyncResult& result) {
     }
     const proto::Partition& recorded = get_partition(result, partition.name);
     if (!is_incomplete(recorded)) continue;
-    for (const std::string& problem : dataset::describe_problems(result.snapshot, recorded)) {
+    for (const std::string& problem :
+         dataset::describe_problems(result.root_url, result.snapshot, recorded)) {
       console::print_warning(prefix + problem);
     }
     for (const PendingFile* file : dataset::list_explained_files(recorded)) {

@@ -4,78 +4,50 @@
 #include <map>
 
 #include "base/random_id.h"
+#include "base/shell_quoting.h"
+#include "console/console.h"
+#include "dataset/input_directories.h"
 #include "dataset/name_patterns.h"
 #include "dataset/snapshot.h"
-#include "dataset/source_lookup.h"
-#include "dataset/source_table.h"
+#include "dataset/source_holders.h"
 #include "dataset/transaction_recovery.h"
 #include "sync/input_roots.h"
+#include "sync/recorded_targets.h"
 
 namespace rangesort::sync {
 namespace {
 
+using dataset::HoldingFile;
 using dataset::SourceKey;
 
-bool is_replaced(const proto::DatasetSnapshot& snapshot, const SourceKey& key) {
-  const proto::SourceId source = dataset::make_source_id(key.first, key.second);
-  return std::ranges::any_of(snapshot.partitions(), [&](const proto::Partition& partition) {
-    const proto::Retraction* const retraction = dataset::find_retraction(partition, source);
-    return retraction != nullptr && retraction->kind() == proto::Retraction::REPLACED;
-  });
-}
+struct SelectedFile {
+  HoldingFile file;
+  bool is_moved = false;
+};
 
-// Returns by URL the source of the partition's last row for each matching URL. Refuses a URL that
-// its file has left, if the file was corrected since.
-Result<std::map<std::string, SourceKey>> match_partition_sources(const dataset::Log& log,
-                                                                 const proto::Partition& partition,
-                                                                 dataset::PathMatcher& matcher) {
-  struct LastRow {
-    SourceKey source;
-    bool is_moved = false;
-  };
-  std::map<std::string, LastRow> rows;
-  std::multimap<SourceKey, std::string> changed_urls;  // By their earlier sources.
-  RS_RETURN_IF_ERROR(
-      dataset::visit_rows(log.get_root_url(), partition, [&](const proto::SourceRow& row) {
-        if (row.record_count() == 0) return;
-        const LastRow next{dataset::get_source_key(row.original()), row.is_moved()};
-        LastRow& last = rows.try_emplace(row.file().url(), next).first->second;
-        if (last.source != next.source) changed_urls.emplace(last.source, row.file().url());
-        last = next;
-      }));
-  std::map<std::string, SourceKey> keys_by_url;
-  for (const auto& [url, row] : rows) {
-    if (matcher.match_path(url)) keys_by_url[url] = row.source;
-  }
-  for (const auto& [url, key] : keys_by_url) {
-    for (auto [entry, end] = changed_urls.equal_range(key); entry != end; ++entry) {
-      const std::string& changed_url = entry->second;
-      const SourceKey& changed_key = rows.at(changed_url).source;
-      if (keys_by_url.contains(changed_url) || changed_key == key ||
-          !(rows.at(url).is_moved || is_replaced(log.get_snapshot(), key))) {
-        continue;
-      }
-      return make_path_error(StatusCode::kInvalidArgument, url,
-                             "the content of path={} was corrected under path={}; name the file's "
-                             "present URL in --file",
-                             url, changed_url);
-    }
-  }
-  return keys_by_url;
-}
+// By the source of each file's last row.
+using Selection = std::map<SourceKey, std::vector<SelectedFile>>;
 
-Result<std::set<SourceKey>> find_matching_sources(const dataset::Log& log,
-                                                  const WithdrawalOptions& options) {
+Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions& options) {
   RS_ASSIGN_OR_RETURN(const auto partitions,
                       dataset::select_partitions(log.get_snapshot(), options.partition_glob));
   dataset::PathMatcher matcher("--file", options.file_globs);
-  std::set<SourceKey> keys;
+  Selection selection;
   // By series and URL. An undated URL may have another file in each partition.
   std::map<std::pair<std::string_view, std::string>, std::pair<SourceKey, std::string_view>> uses;
   for (const proto::Partition* const partition : partitions) {
-    RS_ASSIGN_OR_RETURN(const auto keys_by_url, match_partition_sources(log, *partition, matcher));
-    for (const auto& [url, key] : keys_by_url) {
-      keys.insert(key);
+    std::map<std::string, std::pair<SourceKey, bool>> last_rows;  // With is_moved, by URL.
+    RS_RETURN_IF_ERROR(
+        dataset::visit_rows(log.get_root_url(), *partition, [&](const proto::SourceRow& row) {
+          if (row.record_count() == 0) {
+            last_rows.erase(row.file().url());
+          } else if (matcher.match_path(row.file().url())) {
+            last_rows[row.file().url()] = {dataset::get_source_key(row.original()), row.is_moved()};
+          }
+        }));
+    for (const auto& [url, row] : last_rows) {
+      const auto& [key, is_moved] = row;
+      selection[key].push_back({{partition->name(), url}, is_moved});
       const auto& [first_key, first_name] =
           uses.try_emplace({partition->series(), url}, key, partition->name()).first->second;
       if (first_key == key || !options.partition_glob.empty()) continue;
@@ -86,95 +58,134 @@ Result<std::set<SourceKey>> find_matching_sources(const dataset::Log& log,
     }
   }
   RS_RETURN_IF_ERROR(matcher.check_file_globs("sorted"));
-  return keys;
+  return selection;
 }
 
-// A copy of content that was replaced and has returned since is an alias of the earlier source.
-Status add_returned_sources(const dataset::Log& log, std::map<SourceKey, proto::SourceRow>& rows) {
-  for (const proto::Partition& partition : log.get_snapshot().partitions()) {
-    std::vector<proto::SourceFile> contents;
-    for (const proto::Retraction& retraction : partition.retractions()) {
-      const auto row = rows.find(dataset::get_source_key(retraction.source()));
-      if (row == rows.end() || retraction.kind() != proto::Retraction::REPLACED) continue;
-      contents.emplace_back(row->second.file()).clear_url();
+// Decides which of the selected files take their sources with them.
+class WithdrawalPlanner {
+ public:
+  WithdrawalPlanner(const dataset::Log& log, const WithdrawalOptions& options, Selection selection)
+      : snapshot_(log.get_snapshot()), options_(options), selection_(std::move(selection)) {}
+
+  // Returns a target without withdrawals if no live source of `partition` is to leave.
+  Result<PartitionTarget> make_target(const proto::Partition& partition,
+                                      std::vector<WithdrawnSource>& sources) const {
+    std::set<SourceKey> keys;
+    for (const auto& [key, files] : selection_) {
+      if (dataset::find_table_owner(snapshot_, key.first) == &partition) keys.insert(key);
     }
-    if (contents.empty()) continue;
+    if (keys.empty()) return PartitionTarget();
+    PartitionTarget target = make_recorded_target(snapshot_, partition);
+    target.rebuilds_deleted_outputs = true;
+    target.is_only_withdrawal = true;
+    RS_ASSIGN_OR_RETURN(const auto rows, dataset::read_rows(options_.root_url, keys));
     RS_ASSIGN_OR_RETURN(
-        const dataset::LookupResult lookup,
-        dataset::look_up_sources({log.get_root_url(), log.get_snapshot(), partition.name()},
-                                 partition.request(), contents, {}));
-    for (const dataset::FileFacts& facts : lookup.files) {
-      for (const dataset::KnownSource* const source : facts.equal_sources) {
-        if (source->state == dataset::KnownSource::State::kClaimed) continue;
-        rows.emplace(dataset::get_source_key(source->id), source->row);
+        auto holders_by_source,
+        dataset::list_holding_files({options_.root_url, snapshot_, partition.name()}, keys));
+    for (const auto& [key, row] : rows) {
+      const proto::SourceId id = dataset::make_source_id(key.first, key.second);
+      const proto::Retraction* const retraction = dataset::find_retraction(partition, id);
+      const HoldingFile sorted{partition.name(), row.file().url()};
+      if (retraction != nullptr && retraction->kind() == proto::Retraction::REPLACED) {
+        RS_RETURN_IF_ERROR(skip_corrected_files(selection_.at(key), sorted));
+        continue;
+      }
+      const std::vector<HoldingFile>& holders = holders_by_source[key];
+      const HoldingFile& original = holders.empty() ? sorted : holders[0];
+      if (!is_selected(selection_.at(key), original)) {
+        RS_RETURN_IF_ERROR(skip_copies(selection_.at(key), original));
+        continue;
+      }
+      if (retraction != nullptr && retraction->kind() == proto::Retraction::RESTORED) {
+        return make_error(StatusCode::kInvalidArgument,
+                          "path={} is restored, and not sorted again yet; run `dataset sync` "
+                          "first, or remove the file",
+                          original.url);
+      }
+      WithdrawnSource& source = sources.emplace_back(
+          WithdrawnSource{partition.name(), original.url, row.record_count(), {}, id});
+      for (const HoldingFile& holder : holders) {
+        if (holder.url != original.url) source.copy_urls.push_back(holder.url);
+      }
+      if (retraction != nullptr) continue;
+      target.withdrawals.push_back(dataset::make_retraction(id, row, proto::Retraction::WITHDRAWN));
+    }
+    return target;
+  }
+
+ private:
+  // The URL that a file has left still names it.
+  bool is_selected(std::span<const SelectedFile> files, const HoldingFile& file) const {
+    return std::ranges::any_of(files, [&](const SelectedFile& selected) {
+      return selected.file == file ||
+             (selected.is_moved && selected.file.partition == file.partition &&
+              dataset::is_same_file(snapshot_.settings(), selected.file.url, file.url));
+    });
+  }
+
+  // Refuses a file that the command names by itself, since it would seem to have been withdrawn.
+  Status skip_file(const std::string& url, const std::string& reason) const {
+    const auto is_url = [&](const std::string& glob) {
+      return glob == url || glob == escape_glob(url);
+    };
+    if (std::ranges::any_of(options_.file_globs, is_url)) {
+      return make_path_error(StatusCode::kInvalidArgument, url, "path={} {}", url, reason);
+    }
+    console::print_notice(fmt::format("skipped path={}, which {}", url, reason));
+    return {};
+  }
+
+  Status skip_copies(std::span<const SelectedFile> files, const HoldingFile& original) const {
+    for (const SelectedFile& selected : files) {
+      RS_RETURN_IF_ERROR(skip_file(
+          selected.file.url,
+          fmt::format("is a copy, and has added no records; to remove those of its original, run "
+                      "`rangesort dataset withdraw {} --partition {} --file {}`",
+                      quote_argument(options_.root_url),
+                      quote_argument(escape_glob(original.partition)),
+                      quote_argument(escape_glob(original.url)))));
+    }
+    return {};
+  }
+
+  // Their content was replaced under another URL: after a move, or by release 2.0 despite a copy.
+  Status skip_corrected_files(std::span<const SelectedFile> files,
+                              const HoldingFile& sorted) const {
+    const auto is_present_url_selected = [&](const HoldingFile& moved) {
+      return std::ranges::any_of(selection_, [&](const auto& entry) {
+        return std::ranges::any_of(entry.second, [&](const SelectedFile& other) {
+          return !other.is_moved && other.file.partition == moved.partition &&
+                 dataset::is_same_file(snapshot_.settings(), moved.url, other.file.url);
+        });
+      });
+    };
+    const auto find_present_url = [&](const std::string& url) {
+      for (const proto::InputMove& move : snapshot_.settings().moved_inputs()) {
+        if (const auto new_url = dataset::find_moved_url(move, url)) return *new_url;
+      }
+      return url;
+    };
+    for (const auto& [file, is_moved] : files) {
+      if (!is_moved) {
+        RS_RETURN_IF_ERROR(skip_file(
+            file.url,
+            fmt::format("is a copy of path={} of partition={}, which was corrected since; "
+                        "name that file in --file",
+                        sorted.url, sorted.partition)));
+      } else if (!is_present_url_selected(file)) {
+        return make_path_error(StatusCode::kInvalidArgument, file.url,
+                               "the content of path={} was corrected under path={}, apart from .gz "
+                               "or .zst; name the file's present URL in --file",
+                               file.url, find_present_url(file.url));
       }
     }
+    return {};
   }
-  return {};
-}
 
-Result<std::vector<std::string>> list_copy_urls(const dataset::PartitionView& view,
-                                                std::span<const dataset::ContentHolder> holders,
-                                                const proto::SourceId& source) {
-  std::set<SourceKey> keys;
-  for (const dataset::ContentHolder& holder : holders) {
-    if (holder.source_hash == dataset::hash_source_id(source)) {
-      keys.insert(dataset::get_source_key(holder.row));
-    }
-  }
-  keys.erase(dataset::get_source_key(source));
-  RS_ASSIGN_OR_RETURN(const auto rows, dataset::read_rows(view.root_url, keys));
-  std::vector<std::string> urls;
-  urls.reserve(rows.size());
-  for (const auto& [key, row] : rows) urls.push_back(row.file().url());
-  return urls;
-}
-
-// Returns a target without withdrawals if the partition has none of `rows` as a live source.
-Result<PartitionTarget> make_target(const dataset::PartitionView& view,
-                                    const std::map<SourceKey, proto::SourceRow>& rows,
-                                    std::vector<WithdrawnSource>& sources) {
-  const proto::Partition& partition = view.partition;
-  PartitionTarget target{.name = partition.name(),
-                         .series = partition.series(),
-                         .has_own_sources = partition.has_own_sources(),
-                         .request = partition.request(),
-                         .rebuilds_deleted_outputs = true,
-                         .is_only_withdrawal = true};
-  std::vector<proto::SourceId> ids;
-  for (const auto& [key, row] : rows) {
-    if (std::ranges::count(partition.tables(), key.first, &proto::SourceTableInfo::table_id) > 0) {
-      ids.push_back(dataset::make_source_id(key.first, key.second));
-    }
-  }
-  RS_ASSIGN_OR_RETURN(const auto holders, dataset::find_content_holders(view, ids));
-  for (const proto::SourceId& id : ids) {
-    const proto::SourceRow& row = rows.at(dataset::get_source_key(id));
-    const proto::Retraction* const retraction = dataset::find_retraction(partition, id);
-    // A correction has covered this copy of its old content.
-    if (retraction != nullptr && retraction->kind() == proto::Retraction::REPLACED) continue;
-    if (retraction != nullptr && retraction->kind() == proto::Retraction::RESTORED) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "path={} is restored, and not sorted again yet; run `dataset sync` first, "
-                        "or remove the file",
-                        row.file().url());
-    }
-    RS_ASSIGN_OR_RETURN(auto copy_urls, list_copy_urls(view, holders, id));
-    std::erase(copy_urls, row.file().url());
-    sources.push_back(
-        {partition.name(), row.file().url(), row.record_count(), std::move(copy_urls), id});
-    if (retraction != nullptr) continue;
-    target.withdrawals.push_back(dataset::make_retraction(id, row, proto::Retraction::WITHDRAWN));
-  }
-  for (const proto::Partition& newer : view.snapshot.partitions()) {
-    if (target.withdrawals.empty() || newer.name() <= partition.name() ||
-        !view.shares_sources(newer))
-      continue;
-    for (const std::string& url : newer.request().input_urls())
-      target.foreign_input_urls.push_back(url);
-  }
-  return target;
-}
+  const proto::DatasetSnapshot& snapshot_;
+  const WithdrawalOptions& options_;
+  const Selection selection_;
+};
 
 // An expired partition has no output to rebuild.
 Status withdraw_expired_sources(dataset::Log& log, const PartitionTarget& target) {
@@ -212,14 +223,12 @@ Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
                                         client::SignalStopSource& stop) {
   RS_ASSIGN_OR_RETURN(dataset::Log log, dataset::Log::open(options.root_url));
   if (!options.is_dry_run) RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log));
-  RS_ASSIGN_OR_RETURN(const auto keys, find_matching_sources(log, options));
-  RS_ASSIGN_OR_RETURN(auto rows, dataset::read_rows(options.root_url, keys));
-  RS_RETURN_IF_ERROR(add_returned_sources(log, rows));
+  RS_ASSIGN_OR_RETURN(Selection selection, select_files(log, options));
+  const WithdrawalPlanner planner(log, options, std::move(selection));
   WithdrawalResult result;
   std::vector<PartitionTarget> targets;
   for (const proto::Partition& partition : log.get_snapshot().partitions()) {
-    const dataset::PartitionView view(options.root_url, log.get_snapshot(), partition.name());
-    RS_ASSIGN_OR_RETURN(PartitionTarget target, make_target(view, rows, result.sources));
+    RS_ASSIGN_OR_RETURN(PartitionTarget target, planner.make_target(partition, result.sources));
     target.request.set_priority(options.priority);
     target.replaces_changed_files = options.replaces_changed_files;
     if (!target.withdrawals.empty()) targets.push_back(std::move(target));
@@ -246,6 +255,7 @@ Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
     source.is_withdrawn =
         retraction != nullptr && retraction->kind() == proto::Retraction::WITHDRAWN;
   }
+  result.sync.root_url = options.root_url;
   result.sync.snapshot = log.get_snapshot();
   result.sync.ignores_pending_files = true;
   return result;

@@ -32,9 +32,10 @@ struct WithdrawalOptions {
   bool is_dry_run = false;
 };
 
-// Retracts the sources whose content the matching URLs last had, in one transaction for each
-// partition. Returns kInvalidArgument, before any change, if a glob matches no such URL, or if a
-// URL has different sources in two partitions of one series and `partition_glob` is empty.
+// Retracts the sources whose originals match, in one transaction for each partition. Skips a copy
+// with a notice. Returns kInvalidArgument, before any change, if a glob matches no sorted file or
+// is the URL of such a copy, or if a URL has different sources in two partitions of one series and
+// `partition_glob` is empty.
 Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
                                         const ClusterOptions& cluster_options,
                                         client::SignalStopSource& stop);

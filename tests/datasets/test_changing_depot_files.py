@@ -13,6 +13,7 @@ import pytest
 import rangesort
 from support.datasets import Dataset
 from support.inputs import InputTree
+from support.pending_files import list_pending_files
 from support.records import make_records
 
 SEEDS = [int(seed) for seed in os.environ.get("RANGESORT_NIGHT_SEEDS", "1 2 3").split()]
@@ -83,6 +84,9 @@ class Depots:
         self.tree.storage.delete_file(path)
         return self.present.pop(path)
 
+    def list_deleted_sizes(self):
+        return [len(content) for content in set(self.sorted_paths) - set(self.present.values())]
+
     def alter_content(self, content, kind):
         if kind == "grown":
             return content + self.make_new_records(self.random.randint(1, 30)).tobytes()
@@ -132,11 +136,11 @@ def make_listing_faults(seed):
         for index in generator.sample(indexes, FAILED_LISTING_COUNT))
 
 
-def sync_until_listed(dataset):
+def sync_until_listed(dataset, *options):
     """Repeats a command whose seal could not list the input, and which must therefore fail."""
     while True:
         fault_count, names = dataset.cluster.count_faults(SEAL_LISTING), dataset.list_outputs()
-        result = dataset.run_sync(expected_status=None)
+        result = dataset.run_sync(*options, expected_status=None)
         if dataset.cluster.count_faults(SEAL_LISTING) == fault_count:
             return result
         assert result.returncode == 1 and "cannot be listed" in result.stderr
@@ -159,6 +163,12 @@ def run_round(depots, dataset, night, outcomes):
         assert depots.tree.get_url(named_path) in result.stderr
         depots.repair_fault(fault_path)
     result = sync_until_listed(dataset)
+    # A new file with the size of a deleted one may be its correction.
+    for path, reason in list_pending_files(dataset):
+        if reason == "ambiguous":
+            assert len(depots.present[f"scans/{path}"]) in depots.list_deleted_sizes()
+            url = dataset.get_file_url(path)
+            result = sync_until_listed(dataset, "--allow-overlap", url)
     # The absence of a pending file, or of one that a failed job has read, ends no report.
     is_pending = kind in ("grown", "cut") and fault_path not in depots.present
     if is_pending or (kind == "listing" and result.returncode == 4):

@@ -17,6 +17,7 @@ from support.format_sample import INPUT_UNIX_SECONDS, MOUNT_POINT
 from support.inputs import convert_input_list_to_release_1_0, convert_input_list_to_release_1_1
 from support.namespace import Namespace
 from support.nights import DAYS, Nights, sort_by_bytes
+from support.pending_files import run_step
 from support.records import KEY, RECORD_SIZE, make_records
 from support.storage import PosixStorage
 from support.week_sample import (BAD_PATH, READ_HASHES_NAME, UNSORTED_PATH, make_file_records,
@@ -427,7 +428,7 @@ def test_output_in_the_root_that_is_not_adopted_is_not_called_deleted(nights):
                               nights.cluster.run_command("read", holder_url).stdout)
     result = nights.run_nightly(DAYS[0], expected_status=4)
     report = result.stdout + result.stderr
-    assert "has not adopted" in report and "was deleted" not in report
+    assert "orphaned" in report and "was deleted" not in report
     nights.run_command("init", "--expired", holder_url)
     nights.run_nightly(DAYS[0])
     assert list_pending_reasons(nights) == {}
@@ -527,6 +528,8 @@ def test_adopted_file_can_be_corrected_and_withdrawn(cluster, release):
     week.run_sync("--partition", DAYS[1], expected_status=4)
     assert list_pending_reasons(week)[f"{DAYS[1]}/a.dat"] == "changed"
     week.run_sync("--partition", DAYS[1], "--changed-files", "replace", expected_status=None)
+    if release == "1.3":  # Another night has a copy of the old content.
+        run_step(week, f"{DAYS[1]}/a.dat", "add")
     other_path = f"{DAYS[3]}/b.dat" + ("" if release == "1.0" else ".gz")
     week.withdraw_file(other_path)
     names = ["a.dat"] + (["repaired.dat"] if release == "1.3" else [])

@@ -7,7 +7,7 @@ import pytest
 
 from support.datasets import REBUILD, Dataset, make_scans
 from support.nights import DAYS, HEADER, Nights
-from support.pending_files import list_pending_files
+from support.pending_files import keep_both_contents, list_pending_files, run_step
 
 FIRST, SECOND = DAYS[:2]
 REPLACE = ("--changed-files", "replace")
@@ -28,7 +28,7 @@ def test_rotation_keeps_the_content_that_has_moved_onto_a_sorted_file(nights, ro
     nights.run_sync()
     nights.copy_file(current, rotated)
     new = nights.deliver_file(current)
-    nights.run_sync(*REPLACE)
+    keep_both_contents(nights, current)
     assert nights.check_records([moved, other, new]) == ""
 
 
@@ -59,21 +59,20 @@ def sort_original_and_copy(nights):
 def test_grown_copy_of_another_partitions_file_names_the_step_that_sorts_it(nights):
     grown = np.vstack([sort_original_and_copy(nights), make_scans(50)])
     nights.deliver_file(f"{SECOND}/copy.dat", grown)
-    assert "withdraw that file" in nights.run_sync(*REPLACE, expected_status=4).stderr
-    assert list_pending_files(nights) == [(f"{SECOND}/copy.dat", "overlapping")]
-    nights.withdraw_file(f"{FIRST}/a.dat")
-    nights.run_sync(*REPLACE)
+    nights.run_sync(*REPLACE, expected_status=4)
+    assert list_pending_files(nights) == [(f"{SECOND}/copy.dat", "changed")]
+    run_step(nights, f"{SECOND}/copy.dat", "replace")
     assert nights.check_records([grown]) == ""
 
 
 def test_last_copy_of_an_expired_source_can_be_corrected(nights):
     sort_original_and_copy(nights)
     other = nights.deliver_file(f"{FIRST}/a.dat")
-    nights.run_sync(*REPLACE)
+    keep_both_contents(nights, f"{FIRST}/a.dat")
     nights.run_command("expire", "--partition", FIRST)
     corrected = nights.deliver_file(f"{SECOND}/copy.dat")
     nights.deliver_file(f"{SECOND}/other.dat", other)
-    nights.run_sync(*REPLACE)
+    keep_both_contents(nights, f"{SECOND}/copy.dat")
     assert nights.check_records([corrected]) == ""
 
 
@@ -141,5 +140,6 @@ def test_file_of_the_same_name_in_another_present_input_keeps_its_content(nights
     records = other.deliver_file(f"{FIRST}/a.dat", nights.deliver_file(f"{FIRST}/a.dat"))
     nights.run_sync(*options)
     corrected = nights.deliver_file(f"{FIRST}/a.dat")
-    nights.run_sync(*options)
+    nights.run_sync(*options, expected_status=4)
+    run_step(nights, f"{FIRST}/a.dat", "add")
     assert nights.check_records([records, corrected]) == ""

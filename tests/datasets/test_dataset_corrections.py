@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from support.datasets import REBUILD, RETRACT, Dataset, make_scans
-from support.pending_files import list_pending_files
+from support.pending_files import keep_both_contents, list_pending_files, run_step
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
 REPLACE = ("--changed-files", "replace")
@@ -94,7 +94,7 @@ def test_old_content_stays_under_its_copy_and_survives_a_rebuild(dataset, copy_d
     dataset.deliver_file(f"{copy_day}/copy.dat", parts["a"])
     dataset.run_sync()
     new_a = dataset.deliver_file(f"{FIRST}/a.dat")
-    dataset.run_sync(*REPLACE)
+    keep_both_contents(dataset, f"{FIRST}/a.dat")
     dataset.check_records([parts["a"], parts["b"], new_a])
     new_b = dataset.deliver_file(f"{FIRST}/b.dat")
     dataset.run_sync(*REPLACE)
@@ -102,20 +102,16 @@ def test_old_content_stays_under_its_copy_and_survives_a_rebuild(dataset, copy_d
 
 
 @pytest.mark.all_storages
-@only_rebuild
-@pytest.mark.parametrize("is_reverted", [False, True])
-def test_content_leaves_with_its_last_file_in_another_partition(dataset, is_reverted):
+def test_content_leaves_with_its_last_file_in_another_partition(dataset):
     parts = sort_rounds(dataset, "ab")
     dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
     dataset.run_sync()
     new_a, new_copy = map(dataset.deliver_file, (f"{FIRST}/a.dat", f"{SECOND}/copy.dat"))
-    # The third transaction is the one that sorts the copy's new content.
-    sync = dataset.start_sync(*REPLACE, faults="dataset.before_begin=kill@3")
-    sync.wait_for_kill("dataset.before_begin")
+    dataset.run_sync(*REPLACE, expected_status=4)
+    dataset.check_records(parts.values())
+    run_step(dataset, f"{FIRST}/a.dat", "replace")
     assert "copy.dat" in dataset.check_records([parts["b"], new_a])
-    if is_reverted:
-        new_copy = dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
-    dataset.run_sync()
+    run_step(dataset, f"{SECOND}/copy.dat", "add")
     assert dataset.check_records([parts["b"], new_a, new_copy]) == ""
 
 
@@ -158,14 +154,20 @@ def test_new_input_with_the_names_of_an_archived_one_replaces_nothing(dataset):
     dataset.check_records([parts["a"], records])
 
 
-def test_copy_withdraws_content_that_was_corrected_and_reverted(dataset):
+def test_revert_to_content_that_a_step_has_withdrawn_waits_for_its_own_step(dataset):
     parts = sort_rounds(dataset, "ab")
     dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
-    for records in (parts["a"], parts["a"][:450], parts["a"]):
-        dataset.deliver_file(f"{FIRST}/a.dat", records)
-        dataset.run_sync(*REPLACE)
-    dataset.withdraw_file(f"{SECOND}/copy.dat")
-    dataset.check_records([parts["b"]])
+    dataset.run_sync()
+    corrected = dataset.deliver_file(f"{FIRST}/a.dat", parts["a"][:450])
+    dataset.run_sync(expected_status=4)
+    run_step(dataset, f"{FIRST}/a.dat", "replace")
+    dataset.deliver_file(f"{FIRST}/a.dat", parts["a"])
+    for options in (REPLACE, ()):
+        dataset.run_sync(*options, expected_status=4)
+        assert list_pending_files(dataset) == [(f"{FIRST}/a.dat", "overlapping")]
+    dataset.check_records([parts["b"], corrected])
+    run_step(dataset, f"{FIRST}/a.dat", "add")
+    assert dataset.check_records([parts["b"], parts["a"]]) == ""
 
 
 @only_rebuild
@@ -174,7 +176,7 @@ def test_refused_rebuild_names_the_file_that_last_had_the_absent_content(dataset
     dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
     dataset.run_sync()
     new_a = dataset.deliver_file(f"{FIRST}/a.dat")
-    dataset.run_sync(*REPLACE)
+    keep_both_contents(dataset, f"{FIRST}/a.dat")
     dataset.archive_input(SECOND)
     new_b = dataset.deliver_file(f"{FIRST}/b.dat")
     message = dataset.run_sync(*REPLACE, expected_status=2).stderr
@@ -183,11 +185,14 @@ def test_refused_rebuild_names_the_file_that_last_had_the_absent_content(dataset
     dataset.check_records([new_a, new_b])
 
 
-def test_overlapping_correction_covers_the_copies(dataset):
+def test_withdrawal_for_a_correction_covers_the_copies(dataset):
     parts = sort_rounds(dataset, "ab")
     dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
     dataset.run_sync()
     corrected = dataset.deliver_file(f"{FIRST}/a.dat", parts["a"][:450])
+    dataset.run_sync(*REPLACE, expected_status=4)
+    dataset.check_records(parts.values())
+    run_step(dataset, f"{FIRST}/a.dat", "replace")
     for options in (REPLACE, ()):
         dataset.run_sync(*options)
         dataset.check_records([parts["b"], corrected])
@@ -209,7 +214,7 @@ def test_correction_without_the_other_sources_is_refused_and_delays_no_late_file
     parts = sort_rounds(dataset, "ab")
     dataset.delete_file(f"{FIRST}/a.dat")
     corrected = dataset.deliver_file(f"{FIRST}/b.dat")
-    late = dataset.deliver_file(f"{FIRST}/c.dat")
+    late = dataset.deliver_file(f"{FIRST}/c.dat", make_scans(400))
     message = dataset.run_sync(*REPLACE, expected_status=2).stderr
     assert dataset.get_file_url(f"{FIRST}/a.dat") in message
     assert list_pending_files(dataset) == [(f"{FIRST}/b.dat", "changed")]
@@ -264,7 +269,8 @@ def test_withdrawal_from_an_expired_partition_admits_the_correction(dataset):
     corrected = dataset.deliver_file(f"{SECOND}/a.dat", parts["a"][:400])
     dataset.run_sync(expected_status=4)
     dataset.withdraw_file(f"{FIRST}/a.dat")
-    dataset.run_sync()
+    dataset.run_sync(expected_status=4)
+    run_step(dataset, f"{SECOND}/a.dat", "add")
     dataset.check_records([corrected])
 
 
@@ -285,7 +291,9 @@ def test_deleted_outputs_are_rebuilt_only_on_request_and_with_corrected_files(da
     corrected = dataset.deliver_file(f"{FIRST}/a.dat")
     assert "--rebuild" in dataset.run_sync(*REPLACE, expected_status=1).stderr
     assert dataset.list_outputs() == []
-    dataset.run_sync("--rebuild", FIRST)
+    assert "--changed-files replace" in dataset.run_sync("--rebuild", FIRST,
+                                                         expected_status=2).stderr
+    dataset.run_sync("--rebuild", FIRST, *REPLACE)
     assert dataset.list_outputs() == [FIRST]
     dataset.check_records([parts["b"], parts["c"], corrected])
 

@@ -64,7 +64,7 @@ def test_reports_follow_each_file_through_the_versions(dataset):
         (dataset.get_file_url(f"{SECOND}/cut.dat"), "omitted")]
     lines = dataset.run_command("status").stdout.decode().splitlines()
     assert [line.split()[:2] for line in lines[2:]] == [[FIRST, "complete"], [SECOND, "incomplete"]]
-    assert "cut.dat; repair them" in lines[3]
+    assert "until you repair them" in lines[3] and "cut.dat" in lines[3]
 
     history = run_json(dataset, "history")["history"]
     assert {item["version"] for item in history} == set(range(dataset.get_version() + 1))
@@ -97,7 +97,7 @@ def test_restored_file_is_sorted_once(dataset):
     parts = [dataset.deliver_file(f"{FIRST}/{name}.dat") for name in "ab"]
     dataset.run_sync()
     files = ["--file", dataset.get_file_url(f"{FIRST}/b.dat")]
-    assert "no withdrawn file" in dataset.run_command("restore", *files, expected_status=2).stderr
+    assert "no withdrawn" in dataset.run_command("restore", *files, expected_status=2).stderr
     dataset.withdraw_file(f"{FIRST}/b.dat")
     dataset.run_sync()
     dataset.check_records(parts[:1])

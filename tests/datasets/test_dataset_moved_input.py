@@ -7,6 +7,7 @@ import pytest
 
 from support.datasets import Dataset
 from support.nights import DAYS
+from support.pending_files import run_step
 
 FIRST, SECOND = DAYS[:2]
 REPLACE = ("--changed-files", "replace")
@@ -122,7 +123,10 @@ def test_stale_file_of_another_name_keeps_no_corrected_content(former, migrated,
     result = migrated.run_sync(expected_status=4)
     migrated.check_records([records])
     run_printed_command(former, result, "move-input")
-    migrated.run_sync()
+    migrated.run_sync(expected_status=4)
+    if not is_renamed:
+        run_step(migrated, f"{FIRST}/a.dat", "replace")
+    run_step(migrated, f"{FIRST}/b.dat", "replace" if is_renamed else "add")
     assert migrated.check_records(parts) == ""
 
 
@@ -139,7 +143,9 @@ def test_former_urls_in_two_partitions_keep_no_corrected_content(former, migrate
     parts = [dataset.deliver_file(path + extension) for path in paths]
     if change == "move":
         run_printed_command(former, dataset.run_sync(expected_status=4), "move-input")
-    dataset.run_sync()
+    dataset.run_sync(expected_status=4)
+    run_step(dataset, paths[0] + extension, "replace")
+    run_step(dataset, paths[1] + extension, "add")
     assert dataset.check_records(parts) == ""
 
 
@@ -198,6 +204,8 @@ def test_stale_copy_with_another_compression_keeps_no_corrected_content(former, 
         former.delete_file(f"{FIRST}/a.dat")
     else:
         former.deliver_file(f"{FIRST}/a.dat", corrected)
+        former.run_sync(expected_status=4)
+        run_step(former, f"{FIRST}/a.dat", "replace")
     former.run_sync()
     assert former.check_records([corrected]) == ""
 
@@ -224,20 +232,17 @@ def test_nightly_command_reports_a_night_whose_moved_files_are_all_corrected(for
 
 
 @pytest.mark.all_storages
-@pytest.mark.parametrize("is_declared", [False, True])
-def test_withdrawal_of_a_former_url_is_refused_after_a_correction(former, migrated, is_declared):
-    kept, records = sort_files(former, f"{FIRST}/a.dat", f"{FIRST}/b.dat")
-    dataset, path = (migrated, f"{FIRST}/b.dat") if is_declared else (former, f"{FIRST}/c.dat")
-    if is_declared:
-        former.declare_move(migrated)
-    former.delete_file(f"{FIRST}/b.dat")
-    dataset.deliver_file(path, records)
-    dataset.run_sync()
-    [corrected] = sort_files(dataset, path)
-    result = former.withdraw_file(f"{FIRST}/b.dat", expected_status=2)
-    assert dataset.get_file_url(path) in result.stderr
+def test_withdrawal_of_a_former_url_is_refused_after_a_correction(former, migrated):
+    path = f"{FIRST}/b.dat"
+    kept, records = sort_files(former, f"{FIRST}/a.dat", path)
+    former.declare_move(migrated)
+    former.delete_file(path)
+    migrated.deliver_file(path, records)
+    migrated.run_sync()
+    [corrected] = sort_files(migrated, path)
+    assert migrated.get_file_url(path) in former.withdraw_file(path, expected_status=2).stderr
     former.check_records([kept, corrected])
-    dataset.withdraw_file(path)
+    migrated.withdraw_file(path)
     former.check_records([kept])
 
 
@@ -305,6 +310,8 @@ def test_entry_of_a_former_directory_ends(former, migrated, remedy):
     if remedy == "move":
         former.delete_file(f"{SECOND}/a.dat")
         parts.append(migrated.deliver_file(f"{SECOND}/a.dat", lagging))
+        assert "vanished" in migrated.run_sync(expected_status=4).stderr
+        run_step(former, SECOND, "keep")
     elif remedy == "forget":
         migrated.run_sync("--forget-input", former.get_file_url("{partition}"))
     else:

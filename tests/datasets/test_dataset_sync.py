@@ -1,6 +1,7 @@
 """`dataset sync`: partitions, late files, copies, pending files, and their options."""
 
 import hashlib
+import gzip
 import json
 import shutil
 
@@ -75,8 +76,9 @@ def test_copies_and_touched_files_are_recorded_once_without_an_output(dataset):
     records = dataset.deliver_file(f"{FIRST}/a.dat.gz")
     other = dataset.deliver_file(f"{SECOND}/a.dat")
     dataset.run_sync()
-    dataset.deliver_file(f"{FIRST}/a.dat.gz", records[::-1])
-    dataset.deliver_file(f"{SECOND}/copy.dat", records)
+    dataset.storage.write_file(dataset.get_file_path(f"{FIRST}/a.dat.gz"),
+                               gzip.compress(records.tobytes(), compresslevel=0))
+    dataset.deliver_file(f"{SECOND}/copy.dat", records[::-1])
     dataset.deliver_file(f"{SECOND}/empty.dat.gz", records[:0])
     assert get_actions(dataset) == {FIRST: "record", SECOND: "record"}
     assert dataset.list_outputs() == [FIRST, SECOND]

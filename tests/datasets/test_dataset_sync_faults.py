@@ -8,7 +8,7 @@ import pytest
 from support.cluster import Cluster
 from support.datasets import REBUILD, Dataset, make_scans
 from support.nightly import start_nightly
-from support.pending_files import list_pending_files
+from support.pending_files import list_pending_files, run_step
 from support.process import wait_until
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
@@ -184,7 +184,8 @@ def test_copy_of_a_source_that_a_claim_retracts_is_no_alias(cluster, other):
     other.run_sync("--partition", SECOND, expected_status=4)
     gate.open()
     assert sync.wait_for_exit() == 0
-    other.run_sync()
+    other.run_sync(expected_status=4)
+    run_step(dataset, f"{SECOND}/old.dat", "add")
     dataset.check_records([new, second, old])
 
 
@@ -216,7 +217,8 @@ def test_alias_is_not_recorded_for_a_source_that_was_replaced_since_the_plan(clu
     new = dataset.deliver_file(f"{FIRST}/a.dat")
     dataset.run_sync(*REPLACE, "--partition", FIRST)
     gate.open()
-    assert sync.wait_for_exit() == 0
+    assert sync.wait_for_exit() == 4
+    run_step(dataset, f"{SECOND}/old.dat", "add")
     dataset.check_records([new, second, old])
 
 

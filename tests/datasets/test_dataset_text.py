@@ -102,7 +102,9 @@ def test_first_partition_fixes_the_columns(cluster):
     dataset.check_rows([a])
     dataset.write_content("d1/late.csv", b'"depot",weight,note\r\nd1,5,x\r\n')
     dataset.write_content("d2/b.csv", b'depot,"weight",note\r\nd1,5,y\r\n')
-    dataset.run_sync()
+    dataset.run_sync(expected_status=4)
+    assert dataset.list_pending_reasons() == {"d1/late.csv": "unrepaired"}
+    dataset.run_command("acknowledge", "--file", dataset.get_file_url("d1/late.csv"))
     dataset.check_rows([a, [("d1", 5, "x"), ("d1", 5, "y")]])
     dataset.check_rows([[("d1", 5, "y")]], "--partition", "d2")
     result = dataset.run_sync("--partition", "d2", "--null", "NA", expected_status=None)

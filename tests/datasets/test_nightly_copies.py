@@ -140,9 +140,11 @@ def test_misfiled_file_is_in_the_dataset_once_after_its_night_is_sorted_again(ni
     nights.check_complete()
 
 
-def test_copy_names_its_content_in_a_withdrawal_and_in_its_restoration(nights):
+def test_copy_names_its_content_in_a_restoration_but_not_in_a_withdrawal(nights):
     sort_nights_with_copy(nights)
-    nights.withdraw_file(COPY)
+    assert nights.get_file_url(ORIGINAL) in nights.withdraw_file(COPY, expected_status=2).stderr
+    nights.check_complete()
+    nights.withdraw_file(ORIGINAL)
     records = nights.expected_files.pop(ORIGINAL)
     nights.run_nightly(NEXT_DAY)
     nights.check_complete()

@@ -61,7 +61,9 @@ def test_complete_night_gives_no_warning_about_the_late_files_of_its_first_job(c
     assert nights.get_file_url(f"{DAY}/c.dat") in cluster.wait_for_job(job["job_id"])["late_files"]
     assert nights.get_file_url(f"{DAY}/c.dat") in nights.list_pending_urls()
     if case == "deleted_original":
-        nights.delete_file(f"{DAY}/b.dat")
+        nights.delete_file(f"{DAY}/b.dat")  # No command has read it, so nothing shows the copy.
+        assert "vanished" in nights.run_nightly(DAY, expected_status=4).stderr
+        nights.run_command("acknowledge", "--file", nights.get_file_url(f"{DAY}/b.dat"))
     nights.run_nightly(DAY)
     nights.check_complete()
 

@@ -9,6 +9,7 @@ import pytest
 from support.datasets import make_scans
 from support.http_api import HttpApi
 from support.nights import DAYS, Nights, make_large_scans
+from support.pending_files import keep_both_contents
 from support.process import wait_until
 from support.status_page import start_browser
 
@@ -62,15 +63,17 @@ def test_input_that_grows_after_its_map_is_pending(cluster):
 
 
 @pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
-def test_file_that_is_replaced_under_another_name_stays_until_it_is_withdrawn(nights, is_late):
+def test_correction_under_a_longer_name_is_pending_until_the_old_file_is_withdrawn(nights, is_late):
     nights.add_files(f"{DAY}/a.dat")
     if is_late:
         nights.run_nightly(DAY)
     nights.sort_new_files(f"{DAY}/b.dat")
     nights.delete_file(f"{DAY}/b.dat")
-    nights.sort_new_files(f"{DAY}/b-v2.dat")
-    nights.check_complete()
+    corrected = nights.deliver_file(f"{DAY}/b-v2.dat")
+    assert "ambiguous" in nights.run_nightly(DAY, expected_status=4).stderr
+    nights.check_records(nights.expected_files.values())
     nights.withdraw_file(f"{DAY}/b.dat")
+    nights.expected_files[f"{DAY}/b-v2.dat"] = corrected
     del nights.expected_files[f"{DAY}/b.dat"]
     nights.run_nightly(DAY)
     nights.check_complete()
@@ -249,6 +252,8 @@ def test_file_without_the_records_of_a_cut_one_is_no_repair(nights, name, replac
         assert "unrepaired" in nights.run_sync(expected_status=4).stderr
     assert name in nights.check_records([sorted_records] + [other] * (replacement == "other"))
     nights.deliver_file(path, intended)
+    if replacement == "copy":
+        keep_both_contents(nights, path)
     nights.run_sync("--changed-files", "replace")
     assert nights.check_records([sorted_records, intended]) == ""
 
@@ -263,7 +268,7 @@ def test_completed_copy_is_a_repair_only_if_the_cut_file_had_one_of_its_records(
     nights.run_sync(expected_status=4)
     nights.deliver_file(path, records)
     if readable_count == 0:
-        assert "copy of a sorted one" in nights.run_sync(expected_status=4).stderr
+        assert "no readable record" in nights.run_sync(expected_status=4).stderr
         nights.run_command("acknowledge", "--file", nights.get_file_url(path))
     nights.run_sync()
     assert nights.check_records([records]) == ""

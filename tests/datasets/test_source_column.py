@@ -8,6 +8,7 @@ import pytest
 
 import rangesort
 from support.datasets import REBUILD, Dataset, check_sorted_content, make_scans
+from support.pending_files import keep_both_contents, run_step
 from support.records import KEY
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
@@ -202,17 +203,16 @@ def test_rebuild_of_a_deleted_output_leaves_its_retracted_sources_out(dataset):
 
 
 @pytest.mark.all_storages
-def test_correction_of_a_last_copy_in_another_partition_takes_one_version(dataset):
+def test_correction_of_a_last_copy_in_another_partition_retracts_its_source(dataset):
     original, copy = f"{FIRST}/a.dat", f"{SECOND}/copy.dat"
     old = dataset.deliver_file(copy, dataset.deliver_file(original))
     dataset.run_sync()
     corrected = dataset.deliver_file(original)
-    dataset.run_sync(*REPLACE)
-    first_version = dataset.get_version()
+    keep_both_contents(dataset, original)
     new = dataset.deliver_file(copy)
-    dataset.run_sync(*REPLACE)
-    for version in range(first_version, dataset.get_version()):
-        dataset.check_records([old, corrected], "--as-of", version)
+    dataset.run_sync(*REPLACE, expected_status=4)
+    dataset.check_records([old, corrected])
+    run_step(dataset, copy, "replace")
     assert dataset.check_records([corrected, new]) == ""
     assert [partition["record_count"] for partition in dataset.get_status()["partitions"]] == [
         500, 500]

@@ -12,6 +12,7 @@ from support.checker import read_manifest
 from support.cluster import REPOSITORY
 from support.datasets import Dataset, make_scans
 from support.namespace import Namespace
+from support.pending_files import keep_both_contents
 from support.records import Job
 
 FILLER = np.repeat(make_scans(1), 20, axis=0)
@@ -129,7 +130,7 @@ def test_skipped_duplicate_does_not_hide_a_corrected_file(dataset, name):
     assert list_pending_files(dataset) == {name: "changed"}
     dataset.check_records(parts[:1])
     # The old content stays under its other name, as that of a rotated log does.
-    dataset.run_sync("--duplicate-files", "skip", "--changed-files", "replace")
+    keep_both_contents(dataset, f"day/{name}")
     assert dataset.check_records(parts) == ""
 
 

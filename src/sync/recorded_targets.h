@@ -1,0 +1,24 @@
+// The targets of commands without an --input, which continue partitions as the log has them.
+#pragma once
+
+#include <vector>
+
+#include "base/status.h"
+#include "sync/partition_selection.h"
+
+namespace rangesort::sync {
+
+// Declares nothing: it admits no pending file.
+PartitionTarget make_recorded_target(const proto::DatasetSnapshot& snapshot,
+                                     const proto::Partition& partition);
+
+inline bool has_only_recorded_inputs(const SyncOptions& options) {
+  return options.job.input_urls.empty() && options.job.input_list_file.empty();
+}
+
+// Returns the partitions that --partition or --rebuild name, with the command's declarations.
+// Returns kInvalidArgument if a pattern matches none.
+Result<PartitionSelection> select_recorded_targets(const SyncOptions& options,
+                                                   const proto::DatasetSnapshot& snapshot);
+
+}  // namespace rangesort::sync
