@@ -1,0 +1,1 @@
+"""Random histories of a dataset, checked against what was delivered and declared."""
