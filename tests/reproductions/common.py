@@ -78,6 +78,7 @@ def start_store(start_process, environment, bucket=BUCKET, certificate_directory
     Returns a boto3 client. With `certificate_directory`, the store uses TLS.
     """
     import boto3
+    from botocore.handlers import add_expect_header
     address = f"127.0.0.1:{find_free_port()}"
     endpoint = f"{'https' if certificate_directory else 'http'}://{address}"
     environment.update(
@@ -92,6 +93,9 @@ def start_store(start_process, environment, bucket=BUCKET, certificate_directory
         "s3", endpoint_url=endpoint, region_name="us-east-1", aws_access_key_id=STORE_CREDENTIAL,
         aws_secret_access_key=STORE_CREDENTIAL,
         verify=f"{certificate_directory}/public.crt" if certificate_directory else None)
+
+    # After an empty PUT with this header, MinIO's reply to the next request takes 30 s.
+    client.meta.events.unregister("before-call.s3", add_expect_header)
 
     def has_bucket():
         with contextlib.suppress(Exception):

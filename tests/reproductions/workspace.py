@@ -96,6 +96,33 @@ class Disk:
         self.mount()
 
 
+class FuseMount:
+    """Shows the workspace's `NAME-source` at `NAME`, and can hang."""
+
+    def __init__(self, workspace, name):
+        self.path = workspace.directory / name
+        self.source_path = workspace.directory / f"{name}-source"
+        self.path.mkdir(parents=True, exist_ok=True)
+        self.source_path.mkdir(parents=True, exist_ok=True)
+        self.daemon = workspace.start_process(
+            "bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0", self.source_path, self.path,
+            program="bindfs")
+        wait_until(lambda: os.path.ismount(self.path), f"path={self.path} is mounted")
+        workspace.callback(self.unmount)
+
+    def pause_daemon(self):
+        """Each request then blocks, as on a hard NFS mount whose server is down."""
+        self.daemon.send_signal(signal.SIGSTOP)
+
+    def resume_daemon(self):
+        self.daemon.send_signal(signal.SIGCONT)
+
+    def unmount(self):
+        self.daemon.kill()
+        self.daemon.wait()
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", self.path], check=False)
+
+
 class Workspace(contextlib.ExitStack):
     """Kills its child processes and unmounts its disks on exit."""
 
