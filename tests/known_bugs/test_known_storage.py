@@ -62,4 +62,4 @@ def test_cache_beneath_another_mount_hides_no_file(cluster, storage):
     assert subprocess.check_output(list_command) == names
     status = cluster.run_job(job, expected_status=None)
     with expect_bug():
-        assert status["error"] or status["record_count"] == len(job.records)
+        assert status["error"] or status["input_bytes"] == job.records.size
