@@ -1,14 +1,26 @@
 # Bug 540: power loss revives vacuumed output
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Deletion of a dataset's outputs
-
-Known issue: On Btrfs, a power loss after a successful `vacuum` brings its outputs back, and no later one deletes them.
-
 Found in release 2.0 by the model tester "storage".
+
+## Symptom
+
+On Btrfs, a power loss after a successful `vacuum` brings its outputs back, and no later one deletes them.
+
+## Cause
+
+No directory was synced before the log recorded the deletion.
+
+## Fix
+
+The directory is synced before the manifest goes, so no file outlives its manifest. The next vacuum deletes whatever has returned, as for bug 539.
+
+## Cost
+
+One `fsync` for each output.
 
 ## Tests
 

@@ -9,3 +9,7 @@ Cause: Aborted dataset transactions
 Known issue: If a manifest is moved away between its publication and the transaction's abort, its range files are deleted.
 
 A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 listed it.
+
+## Attempts
+
+On S3, a job that was stopped before its manifest, and one whose manifest a user moved away before the commit, leave the same objects, state and log. The first must be cleaned up, or each abort leaks an output. A record of the publication would have to follow it, and so has the same window. No command has confirmed that output, and its input files stay pending until a sync sorts them again.

@@ -6,9 +6,13 @@ Class: wrong answer
 
 Cause: Earlier releases
 
-Known issue: Release 1.3, given an output's name, returns retracted or superseded records with status 0, and an output that is copied out of its dataset has them too.
+Known issue: Release 1.3, given an output's name, returns retracted or superseded records with status 0, and so does a copy of an output that was made before its correction.
 
 A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 listed it.
+
+## Attempts
+
+A corrected or superseded output now has a marker, and this release refuses a copy that has it; see [the decision](dataset-stale-outputs.md). Release 1.3 reads only the manifest and the files that it lists, and none of those may change while a reader of an earlier version uses them. A manifest that 1.3 refuses would stop it for every new night, corrected or not.
 
 ## Tests
 

@@ -1,14 +1,26 @@
 # Bug 646: advised rebuild command is not quoted
 
-State: open
+State: fixed
 
 Class: security
 
-Cause: Unchecked text in paths and messages
-
-Known issue: The advised `--rebuild` command has the partition's name unquoted, so a producer's directory name can add a shell command to it.
-
 Found in release 2.0 by the model tester "guards".
+
+## Symptom
+
+The advised `--rebuild` command has the partition's name unquoted, so a producer's directory name can add a shell command to it.
+
+## Cause
+
+Four messages put a name or a root into a command as it was.
+
+## Fix
+
+They quote it for the shell, and escape its glob characters.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -1,14 +1,26 @@
 # Bug 729: tag with private umask blocks the dataset
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: File modes
-
-Known issue: One `dataset tag` under umask 077 writes a log entry that stops all other users' reads and the owner's next sync.
-
 Found in release 2.0 by the model tester "guards".
+
+## Symptom
+
+One `dataset tag` under umask 077 writes a log entry that stops all other users' reads and the owner's next sync.
+
+## Cause
+
+A file of the log had the mode of its writer's umask.
+
+## Fix
+
+A new file in `_dataset` gets its directory's read permissions and group, and from root its owner, unless a default ACL applies.
+
+## Cost
+
+Two `stat` calls for each file.
 
 ## Tests
 

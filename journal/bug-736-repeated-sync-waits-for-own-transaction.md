@@ -1,14 +1,26 @@
 # Bug 736: repeated sync waits for own transaction
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Aborted dataset transactions
-
-Known issue: After one storage error, a local sync is refused for 10 minutes by its own open transaction.
-
 Found in release 2.0 by the model tester "storage".
+
+## Symptom
+
+After one storage error, a local sync is refused for 10 minutes by its own open transaction.
+
+## Cause
+
+The local processes' state, which has the cluster id, was deleted whenever it had no job.
+
+## Fix
+
+It stays while the log has, or may have, an open transaction of that cluster.
+
+## Cost
+
+One more opening of the log for each local command that has run a job.
 
 ## Tests
 

@@ -6,9 +6,13 @@ Class: broken promise
 
 Cause: Backups of a dataset
 
-Known issue: A backup that is copied during a commit can lack a source table or an output, so its syncs or reads fail, and the manual gives no safe order.
+Known issue: A backup that is copied during a commit, and not in the manual's order, can lack a source table or an output, so its syncs or reads fail.
 
 Found in release 2.0 by the model tester "dataset-leads".
+
+## Attempts
+
+The manual now gives the order. No writer can make a copy in another order whole, since it does not know of the copy. Both cases fail with an error that names the missing file.
 
 ## Tests
 

@@ -89,6 +89,14 @@ class OutputSelector {
       return {};
     }
     RS_RETURN_IF_ERROR(add_remedy(manifest.status(), url));
+    if (is_path_used(head_, found.path)) {
+      refusals_.add_error(make_path_error(
+          StatusCode::kInvalidArgument, url,
+          "output={} cannot be adopted, because the dataset has had another output at that path; "
+          "move it out of the dataset, and a sync sorts those of its input files that are new",
+          url));
+      return {};
+    }
     // The first name of a copied output stands for it.
     if (!publications_.emplace(manifest->job_id, manifest->commit_unix_ms).second) return {};
     std::vector<StandaloneOutput>& outputs = outputs_[name];

@@ -1,10 +1,12 @@
 #include "dataset/input_declarations.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/compressed_name.h"
 #include "base/random_id.h"
+#include "base/shell_quoting.h"
 #include "dataset/input_directories.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
@@ -44,6 +46,24 @@ bool has_input(const proto::Partition& partition, const std::string& url) {
   });
 }
 
+// Returns the patterns that continue `pattern` at or below the new URL, where it has depended on
+// components of the old one. A relative pattern matches no input itself, only names below it.
+std::vector<std::string> move_pattern(const proto::InputMove& move, const std::string& pattern,
+                                      bool is_below_input) {
+  std::vector<std::string> patterns;
+  const bool may_match_url = is_below_input || pattern.starts_with('/') || is_s3_url(pattern);
+  for (size_t end = 1; end <= pattern.size(); ++end) {
+    if ((end < pattern.size() && pattern[end] != '/') || pattern[end - 1] == '/') continue;
+    proto::InputOptions head;
+    head.add_exclude_patterns(pattern.substr(0, end));
+    if ((may_match_url || end + 1 < pattern.size()) && input::is_excluded(head, move.old_url()) &&
+        !input::is_excluded(head, move.new_url())) {
+      patterns.push_back(escape_glob(move.new_url()) + pattern.substr(end));
+    }
+  }
+  return patterns;
+}
+
 class InputMover {
  public:
   InputMover(const std::string& root_url, const proto::DatasetSnapshot& head,
@@ -69,7 +89,11 @@ class InputMover {
     move.set_partition(partition.name());
     const auto& input_urls = partition.request().input_urls();
     const std::set<std::string_view> known_urls(input_urls.begin(), input_urls.end());
-    bool is_changed = !table.rows().empty();
+    Changes declarations;
+    add_pending_change(partition, declarations);
+    add_moved_patterns(partition, declarations);
+    has_found_url_ |= !declarations.empty();
+    bool is_changed = !table.rows().empty() || !declarations.empty();
     for (const std::string& url : input_urls) {
       const std::optional<std::string> new_url = find_moved_url(move, url);
       has_found_url_ |= new_url.has_value();
@@ -82,7 +106,7 @@ class InputMover {
       table.set_transaction_id(generate_random_id());
       RS_ASSIGN_OR_RETURN(*move.mutable_table(), write_source_table(root_url_, std::move(table)));
     }
-    add_pending_change(partition, changes);
+    std::ranges::move(declarations, std::back_inserter(changes));
     *changes.emplace_back().mutable_move() = std::move(move);
     return true;
   }
@@ -154,14 +178,43 @@ class InputMover {
     return table;
   }
 
-  // The repair of a bad file is expected under its new URL.
+  // The old patterns stay, as the old inputs do.
+  void add_moved_patterns(const proto::Partition& partition, Changes& changes) const {
+    proto::DatasetChange change = make_options_change(partition);
+    proto::InputOptions& options =
+        *change.mutable_options()->mutable_request()->mutable_input_options();
+    const bool is_below_input =
+        std::ranges::any_of(partition.request().input_urls(), [&](const std::string& url) {
+          return storage::is_below_url(move_.old_url(), input::get_root_url(url));
+        });
+    bool is_changed = false;
+    for (auto* const patterns :
+         {options.mutable_exclude_patterns(), options.mutable_include_patterns(),
+          options.mutable_overlap_patterns()}) {
+      for (int index = 0, count = patterns->size(); index < count; ++index) {
+        for (std::string& pattern : move_pattern(move_, patterns->Get(index), is_below_input)) {
+          if (std::ranges::count(*patterns, pattern) > 0) continue;
+          *patterns->Add() = std::move(pattern);
+          is_changed = true;
+        }
+      }
+    }
+    if (is_changed) changes.push_back(std::move(change));
+  }
+
+  // An entry keeps its verdict and its acknowledgement, and replaces one that a sync has added at
+  // the new URL since.
   void add_pending_change(const proto::Partition& partition, Changes& changes) const {
     std::vector<proto::PendingFile> entries(partition.pending_files().begin(),
                                             partition.pending_files().end());
-    for (proto::PendingFile& entry : entries) {
-      const std::optional<std::string> url = find_moved_url(move_, entry.file().url());
-      if (!url || entry.reason() != proto::PendingFile::OMITTED) continue;
-      entry.mutable_file()->set_url(*url);
+    const auto find_new_url = [&](const proto::PendingFile& entry) {
+      return entry.reason() == proto::PendingFile::DAMAGED
+                 ? std::nullopt
+                 : find_moved_url(move_, entry.file().url());
+    };
+    for (proto::PendingFile& entry :
+         std::ranges::stable_partition(entries, std::not_fn(find_new_url))) {
+      entry.mutable_file()->set_url(*find_new_url(entry));
       entry.clear_conditions_hash();
     }
     proto::PendingChange change = make_pending_change(partition, entries);

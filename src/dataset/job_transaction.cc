@@ -128,6 +128,11 @@ Status JobTransaction::select_files(std::vector<proto::InputFile>& files) {
     // A source whose file has another version may still have its content.
     if (record.has_previous_row() && try_select_source(index, record.previous_source_hash))
       continue;
+    // It has arrived since the plan, which refuses it.
+    if (!record.has_previous_row() && is_refused_range(transaction->request(), files[index]) &&
+        !view.partition.outputs().empty()) {
+      continue;
+    }
     if (takes_new_content) selection.emplace_back(SIZE_MAX, index);
   }
   std::ranges::sort(selection);
@@ -184,7 +189,6 @@ Result<ClaimResult> JobTransaction::claim_sources(const proto::JobRecord& job) {
     return changes;
   }));
   if (was_published) return make_ended_error(binding);
-  RS_RETURN_IF_ERROR(log_.sync_head());
   return result;
 }
 
@@ -210,7 +214,7 @@ Status JobTransaction::renew_claim(const proto::JobRecord& job) {
 
 Status JobTransaction::record_commit(const proto::JobRecord& job) {
   const proto::DatasetBinding& binding = request_.dataset();
-  RS_RETURN_IF_ERROR(log_.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
+  return log_.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
     if (has_committed_output(head, binding.partition(), job.job_id())) return Changes();
     // A restored state has an earlier transaction of the job.
     const proto::Transaction* const transaction = find_job_transaction(head, job.job_id());
@@ -225,14 +229,13 @@ Status JobTransaction::record_commit(const proto::JobRecord& job) {
     proto::PendingChange pending = describe_commit_listing(job, transaction->claim());
     if (!is_empty_change(pending)) *changes.emplace_back().mutable_pending() = std::move(pending);
     return changes;
-  }));
-  return log_.sync_head();
+  });
 }
 
 Status JobTransaction::abort(const proto::JobRecord& job) {
   const proto::Transaction* const transaction =
       find_transaction(log_.get_snapshot(), request_.dataset().transaction_id());
-  if (transaction == nullptr) return log_.sync_head();
+  if (transaction == nullptr) return {};
   // A job that has replaced this one continues the transaction.
   if (transaction->has_claim() && transaction->claim().job_id() != job.job_id()) return {};
   return abort_transaction(log_, request_.dataset().transaction_id());

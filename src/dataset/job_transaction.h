@@ -10,6 +10,13 @@
 
 namespace rangesort::dataset {
 
+// Whether a new `file` is a range of a sorted output, whose sources the dataset would not
+// recognize. The listing of a late job cannot tell, since its own request has DUPLICATES_KEEP.
+inline bool is_refused_range(const proto::JobRequest& options, const proto::InputFile& file) {
+  return !file.sorted_output_url().empty() &&
+         options.input_options().duplicate_files() != proto::DUPLICATES_KEEP;
+}
+
 struct ClaimResult {
   // Pinned files that the job must not sort. If there are any, nothing may be published yet: the
   // job drops them, and claims again.

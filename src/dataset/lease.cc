@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "dataset/metadata_files.h"
 #include "dataset/snapshot.h"
+#include "storage/posix_files.h"
 #include "storage/url.h"
 
 namespace rangesort::dataset {
@@ -22,14 +23,26 @@ struct LeaseFile {
 };
 
 Result<std::vector<LeaseFile>> list_leases(const std::string& root_url) {
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(root_url));
-  RS_ASSIGN_OR_RETURN(const auto files, storage->list_files(get_metadata_url(root_url, "leases")));
+  const std::string directory_url = get_metadata_url(root_url, "leases");
+  std::vector<std::string> names;
+  if (is_s3_url(root_url)) {
+    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(root_url));
+    RS_RETURN_IF_ERROR(
+        storage->list_keys({.url_prefix = directory_url + '/', .is_recursive = false},
+                           [&](const storage::FileInfo& file) {
+                             names.push_back(file.url.substr(directory_url.size() + 1));
+                             return true;
+                           }));
+  } else {
+    RS_ASSIGN_OR_RETURN(names, storage::read_directory(directory_url));
+  }
   std::vector<LeaseFile> leases;
-  for (const storage::FileInfo& file : files) {
-    const std::string name = storage::get_base_name(file.url);
+  for (const std::string& name : names) {
     const size_t separator = name.rfind('-');
-    LeaseFile lease{.url = file.url, .transaction_id = name.substr(0, separator)};
-    if (!name.starts_with('.') && absl::SimpleAtoi(name.substr(separator + 1), &lease.unix_ms)) {
+    LeaseFile lease{.url = storage::join_url(directory_url, name),
+                    .transaction_id = name.substr(0, separator)};
+    if (separator != std::string::npos && !name.starts_with('.') &&
+        absl::SimpleAtoi(name.substr(separator + 1), &lease.unix_ms)) {
       leases.push_back(std::move(lease));
     }
   }
@@ -87,9 +100,11 @@ Status delete_ended_leases(Log& log) {
   RS_ASSIGN_OR_RETURN(const std::vector<LeaseFile> leases, list_leases(log.get_root_url()));
   RS_RETURN_IF_ERROR(log.refresh());
   for (const LeaseFile& lease : leases) {
-    if (find_transaction(log.get_snapshot(), lease.transaction_id) == nullptr) {
-      RS_RETURN_IF_ERROR(log.get_storage().delete_file(lease.url));
-    }
+    if (find_transaction(log.get_snapshot(), lease.transaction_id) != nullptr) continue;
+    // Only a lease has the checksum of its name as its content.
+    const Status status = read_checked_file(lease.url).status();
+    RS_RETURN_IF_ERROR(status.ok() ? log.get_storage().delete_file(lease.url)
+                                   : keep_outage(status));
   }
   return {};
 }

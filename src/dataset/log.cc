@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "dataset/entry_format.h"
 #include "dataset/metadata_files.h"
+#include "dataset/receipts.h"
 #include "dataset/snapshot.h"
 #include "storage/object_storage.h"
 #include "storage/storage_errors.h"
@@ -22,26 +23,32 @@ namespace rangesort::dataset {
 namespace {
 
 // The entries of one block differ in the last two digits of their names. The first entry of each
-// block but block 0 has a checkpoint.
+// block has a checkpoint.
 constexpr uint64_t kBlockEntryCount = 100;
 constexpr size_t kBlockDigitCount = 2;
 constexpr std::string_view kEntrySuffix = ".json";
-// Has the log's format_version, so that no program uses a checkpoint of entries that it refuses.
-const std::string kCheckpointSuffix = fmt::format(".checkpoint-{}", kLogFormatVersion);
+constexpr std::string_view kCheckpointSuffix = ".checkpoint-2";
+// Release 2.0 writes these, without the members of entries that it does not know. An entry with
+// such members follows a checkpoint of the newer kind, so only those before the first one are
+// whole.
+constexpr std::string_view kLegacyCheckpointSuffix = ".checkpoint-1";
 constexpr std::chrono::milliseconds kDefaultRetention = std::chrono::days(7);
 
 std::string get_entry_url(std::string_view root_url, uint64_t version) {
   return get_metadata_url(root_url, fmt::format("log/{:020}{}", version, kEntrySuffix));
 }
 
-// Follows its entry, and shows that the entry has existed.
-std::string get_receipt_url(std::string_view root_url, uint64_t version) {
-  return get_metadata_url(root_url, fmt::format("receipts/{:020}", version));
+std::string get_checkpoint_url(std::string_view root_url, uint64_t version,
+                               std::string_view suffix = kCheckpointSuffix) {
+  return get_metadata_url(root_url, fmt::format("checkpoints/{:020}{}", version, suffix));
 }
 
-std::string get_checkpoint_url(std::string_view root_url, uint64_t version) {
-  return get_metadata_url(root_url,
-                          fmt::format("checkpoints/{:020}{}", version, kCheckpointSuffix));
+std::optional<uint64_t> parse_version(const storage::FileInfo& file, std::string_view suffix) {
+  const std::string name = storage::get_base_name(file.url);
+  uint64_t version = 0;
+  const bool is_valid = name.ends_with(suffix) &&
+                        absl::SimpleAtoi(name.substr(0, name.size() - suffix.size()), &version);
+  return is_valid ? std::optional(version) : std::nullopt;
 }
 
 // Returns the increasing versions of the files whose URLs start with `url_prefix`.
@@ -49,12 +56,7 @@ Result<std::vector<uint64_t>> list_versions(storage::Storage& storage, std::stri
                                             std::string_view suffix) {
   std::vector<uint64_t> versions;
   RS_RETURN_IF_ERROR(storage.list_keys({std::move(url_prefix)}, [&](const storage::FileInfo& file) {
-    const std::string name = storage::get_base_name(file.url);
-    uint64_t version = 0;
-    if (name.ends_with(suffix) &&
-        absl::SimpleAtoi(name.substr(0, name.size() - suffix.size()), &version)) {
-      versions.push_back(version);
-    }
+    if (const auto version = parse_version(file, suffix)) versions.push_back(*version);
     return true;
   }));
   std::ranges::sort(versions);
@@ -83,12 +85,6 @@ Result<std::optional<uint64_t>> find_last_entry_of_block(storage::Storage& stora
     RS_RETURN_IF_ERROR(storage::ignore_not_found(status));
   }
   return std::nullopt;
-}
-
-// Every name starts with 0, and a temporary file's does not.
-Result<std::vector<uint64_t>> list_checkpoints(storage::Storage& storage,
-                                               std::string_view root_url) {
-  return list_versions(storage, get_metadata_url(root_url, "checkpoints/0"), kCheckpointSuffix);
 }
 
 Status make_entry_error(StatusCode code, std::string_view root_url, uint64_t version,
@@ -147,13 +143,17 @@ Status make_absent_root_error(std::string_view root_url, std::string_view datase
 Result<Log> Log::open(const std::string& root_url, const std::string& dataset_id) {
   RS_ASSIGN_OR_RETURN(storage::OutputStorage* const storage, storage::get_output_storage(root_url));
   Log log(root_url, *storage);
-  RS_ASSIGN_OR_RETURN(log.snapshot_, log.read_checkpoint(UINT64_MAX));
+  RS_ASSIGN_OR_RETURN(const Checkpoints checkpoints, log.list_checkpoints());
+  RS_ASSIGN_OR_RETURN(log.snapshot_, log.read_checkpoint(checkpoints, UINT64_MAX));
   RS_RETURN_IF_ERROR(log.advance_to_head(log.snapshot_));
   if (!dataset_id.empty() && log.snapshot_.settings().dataset_id() != dataset_id) {
     return make_absent_root_error(root_url, dataset_id);
   }
   if (log.snapshot_.has_settings()) {
-    RS_RETURN_IF_ERROR(log.check_head());
+    RS_RETURN_IF_ERROR(log.confirm_head(log.snapshot_));
+    log.has_checkpoint_ = std::ranges::any_of(checkpoints, [&](const auto& checkpoint) {
+      return checkpoint.first <= log.snapshot_.version() && checkpoint.second == kCheckpointSuffix;
+    });
     return log;
   }
   return make_path_error(StatusCode::kNotFound, root_url, "path={} is no dataset: it has no {}",
@@ -182,6 +182,10 @@ Result<Log> Log::create(const std::string& root_url, proto::DatasetSettings sett
 Status Log::refresh() {
   proto::DatasetSnapshot snapshot = snapshot_;
   RS_RETURN_IF_ERROR(advance_to_head(snapshot));
+  // An object is durable once it is visible.
+  if (snapshot.version() != snapshot_.version() && !is_s3_url(root_url_)) {
+    RS_RETURN_IF_ERROR(confirm_head(snapshot));
+  }
   snapshot_ = std::move(snapshot);
   return {};
 }
@@ -204,17 +208,27 @@ Status Log::advance_to_head(proto::DatasetSnapshot& snapshot) const {
   return snapshot.has_settings() ? check_root(snapshot) : Status();
 }
 
-Status Log::check_head() {
-  const uint64_t version = snapshot_.version() + 1;
-  const std::string receipt_url = get_receipt_url(root_url_, version);
-  const Status status = storage_->get_file_info(receipt_url).status();
-  if (!status.ok()) return keep_outage(status);
-  // Another writer may have appended that entry since.
-  RS_RETURN_IF_ERROR(advance_to_head(snapshot_));
-  if (snapshot_.version() >= version) return {};
-  return make_entry_error(
-      StatusCode::kDataLoss, root_url_, version,
-      fmt::format("it is missing, but was written, as path={} shows", receipt_url));
+// Checks the newest entry against the receipts, and makes it durable unless one shows that it is.
+Status Log::confirm_head(proto::DatasetSnapshot& snapshot) const {
+  const uint64_t version = snapshot.version();
+  const uint64_t entry_checksum = snapshot.entry_checksum();
+  RS_ASSIGN_OR_RETURN(const std::vector<Receipt> receipts, read_receipts(root_url_, version));
+  for (const Receipt& receipt : receipts) {
+    const bool is_replaced = receipt.version == version &&
+                             receipt.entry_checksum.value_or(entry_checksum) != entry_checksum;
+    // Another writer may have appended that entry since.
+    if (receipt.version > snapshot.version()) RS_RETURN_IF_ERROR(advance_to_head(snapshot));
+    if (!is_replaced && receipt.version <= snapshot.version()) continue;
+    return make_entry_error(StatusCode::kDataLoss, root_url_, receipt.version,
+                            fmt::format("{}, as path={} shows",
+                                        is_replaced ? "it has replaced another entry"
+                                                    : "it is missing, but was written",
+                                        receipt.url));
+  }
+  if (std::ranges::count(receipts, snapshot.version(), &Receipt::version) > 0) return {};
+  const Status status = storage_->sync_output(get_entry_url(root_url_, snapshot.version()));
+  // A reader may lack the access, and a read-only file system has nothing to write.
+  return absl::IsPermissionDenied(status) ? Status() : status;
 }
 
 Status Log::append(const ChangeBuilder& build_changes) {
@@ -235,10 +249,6 @@ Status Log::append(const ChangeBuilder& build_changes) {
   }
 }
 
-Status Log::sync_head() const {
-  return storage_->sync_output(get_entry_url(root_url_, snapshot_.version()));
-}
-
 Result<proto::DatasetSnapshot> Log::read_snapshot(uint64_t version) const {
   if (version == snapshot_.version()) return snapshot_;
   if (version > snapshot_.version()) {
@@ -246,7 +256,8 @@ Result<proto::DatasetSnapshot> Log::read_snapshot(uint64_t version) const {
                            "dataset={} has no version={}: its newest is version={}", root_url_,
                            version, snapshot_.version());
   }
-  RS_ASSIGN_OR_RETURN(proto::DatasetSnapshot snapshot, read_checkpoint(version));
+  RS_ASSIGN_OR_RETURN(const Checkpoints checkpoints, list_checkpoints());
+  RS_ASSIGN_OR_RETURN(proto::DatasetSnapshot snapshot, read_checkpoint(checkpoints, version));
   RS_RETURN_IF_ERROR(replay_entries(snapshot, version));
   return snapshot;
 }
@@ -268,22 +279,53 @@ Result<std::string> Log::read_entry_file(uint64_t version) const {
   return make_entry_error(StatusCode::kDataLoss, root_url_, version, "it is missing");
 }
 
-// Returns the newest intact checkpoint up to `max_version`, or else an empty snapshot.
-Result<proto::DatasetSnapshot> Log::read_checkpoint(uint64_t max_version) const {
-  RS_ASSIGN_OR_RETURN(std::vector<uint64_t> versions, list_checkpoints(*storage_, root_url_));
-  std::erase_if(versions, [&](uint64_t version) { return version > max_version; });
-  for (; !versions.empty(); versions.pop_back()) {
-    const uint64_t version = versions.back();
-    const Result<std::string> content = read_checked_file(get_checkpoint_url(root_url_, version));
+Result<Log::Checkpoints> Log::list_checkpoints() const {
+  Checkpoints checkpoints;
+  std::vector<uint64_t> legacy_versions;
+  // Every name starts with 0, and a temporary file's does not.
+  RS_RETURN_IF_ERROR(storage_->list_keys(
+      {get_metadata_url(root_url_, "checkpoints/0")}, [&](const storage::FileInfo& file) {
+        if (const auto version = parse_version(file, kCheckpointSuffix)) {
+          checkpoints[*version] = kCheckpointSuffix;
+        } else if (const auto legacy_version = parse_version(file, kLegacyCheckpointSuffix)) {
+          legacy_versions.push_back(*legacy_version);
+        }
+        return true;
+      }));
+  const uint64_t first_version = checkpoints.empty() ? UINT64_MAX : checkpoints.begin()->first;
+  for (const uint64_t version : legacy_versions) {
+    if (version < first_version) checkpoints[version] = kLegacyCheckpointSuffix;
+  }
+  return checkpoints;
+}
+
+// Returns the newest intact checkpoint up to `max_version` whose entry exists, or else an empty
+// snapshot. That of version 0 would save no request.
+Result<proto::DatasetSnapshot> Log::read_checkpoint(const Checkpoints& checkpoints,
+                                                    uint64_t max_version) const {
+  for (auto next = checkpoints.rbegin(); next != checkpoints.rend(); ++next) {
+    const auto& [version, suffix] = *next;
+    if (version == 0 || version > max_version) continue;
+    const Result<std::string> entry_content = read_metadata_file(get_entry_url(root_url_, version));
+    if (absl::IsNotFound(entry_content.status())) continue;
+    RS_RETURN_IF_ERROR(entry_content.status());
+    const Result<std::string> content =
+        read_checked_file(get_checkpoint_url(root_url_, version, suffix));
     RS_RETURN_IF_ERROR(keep_outage(content.status()));
-    RS_ASSIGN_OR_RETURN(const std::string entry_content, read_entry_file(version));
     proto::DatasetSnapshot snapshot;
     if (content.ok() && snapshot.ParseFromString(*content) &&
-        snapshot.entry_checksum() == compute_entry_checksum(entry_content)) {
+        snapshot.entry_checksum() == compute_entry_checksum(*entry_content)) {
       return snapshot;
     }
   }
   return proto::DatasetSnapshot();
+}
+
+Status Log::write_checkpoint() {
+  RS_RETURN_IF_ERROR(write_checked_file(get_checkpoint_url(root_url_, snapshot_.version()),
+                                        snapshot_.SerializeAsString()));
+  has_checkpoint_ = true;
+  return {};
 }
 
 Status Log::replay_entries(proto::DatasetSnapshot& snapshot, uint64_t last_version,
@@ -333,6 +375,7 @@ Result<bool> Log::try_append(Changes changes) {
   const std::string url = get_entry_url(root_url_, entry.version());
   // The store may have been replaced since the log's creation. A process probes a bucket once.
   if (is_s3_url(url)) RS_RETURN_IF_ERROR(prepare_root(root_url_));
+  if (entry.version() > 0 && !has_checkpoint_) RS_RETURN_IF_ERROR(write_checkpoint());
   const std::string kind = get_change_name(*entry.changes().rbegin());
   RS_RETURN_IF_ERROR(inject_fault("dataset.before_" + kind, url));
   const Status status = storage_->create_if_absent(url, content);
@@ -348,15 +391,14 @@ Result<bool> Log::try_append(Changes changes) {
                : change_error_code(status, StatusCode::kUnavailable);
   }
   snapshot_ = std::move(next);
-  if (const Status written = write_checked_file(get_receipt_url(root_url_, entry.version()), "");
+  if (const Status written = write_receipt(root_url_, entry.version(), snapshot_.entry_checksum());
       !written.ok()) {
     log_warning("receipt not written error={}", get_message(written));
   }
   RS_RETURN_IF_ERROR(inject_fault("dataset.after_" + kind, url));
-  if (entry.version() > 0 && entry.version() % kBlockEntryCount == 0) {
+  if (entry.version() % kBlockEntryCount == 0) {
     // Readers replay a block without one.
-    const Status written = write_checked_file(get_checkpoint_url(root_url_, entry.version()),
-                                              snapshot_.SerializeAsString());
+    const Status written = write_checkpoint();
     if (!written.ok()) log_warning("checkpoint not written error={}", get_message(written));
   }
   return true;

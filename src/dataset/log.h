@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ namespace rangesort::dataset {
 
 using Changes = std::vector<proto::DatasetChange>;
 
-// Not thread-safe. Any number of processes may read and append at once.
+// Not thread-safe. Any number of processes may read and append at once. Each version that it
+// returns is durable, even if its writer has crashed.
 class Log {
  public:
   // Returns the changes to append after `head`, or none if it needs none.
@@ -49,9 +51,6 @@ class Log {
   // the entry's last change.
   Status append(const ChangeBuilder& build_changes);
 
-  // Makes the newest entry durable: its writer may have crashed before doing so.
-  Status sync_head() const;
-
   // Returns kInvalidArgument if `version` is after that of get_snapshot.
   Result<proto::DatasetSnapshot> read_snapshot(uint64_t version) const;
 
@@ -59,21 +58,27 @@ class Log {
   Status visit_entries(const EntryVisitor& visit_entry) const;
 
  private:
+  using Checkpoints = std::map<uint64_t, std::string_view>;  // The names' suffixes, by version.
+
   Log(std::string root_url, storage::OutputStorage& storage)
       : root_url_(std::move(root_url)), storage_(&storage) {}
 
   Result<std::string> read_entry_file(uint64_t version) const;
-  Result<proto::DatasetSnapshot> read_checkpoint(uint64_t max_version) const;
+  Result<Checkpoints> list_checkpoints() const;
+  Result<proto::DatasetSnapshot> read_checkpoint(const Checkpoints& checkpoints,
+                                                 uint64_t max_version) const;
+  Status write_checkpoint();
   Status replay_entries(proto::DatasetSnapshot& snapshot, uint64_t last_version,
                         const EntryVisitor& visit_entry = {}) const;
   Status advance_to_head(proto::DatasetSnapshot& snapshot) const;
-  Status check_head();
+  Status confirm_head(proto::DatasetSnapshot& snapshot) const;
   Status check_root(const proto::DatasetSnapshot& snapshot) const;
   Result<bool> try_append(Changes changes);
 
   std::string root_url_;
   storage::OutputStorage* storage_;
   proto::DatasetSnapshot snapshot_;
+  bool has_checkpoint_ = false;  // One of the current kind, up to the version of snapshot_.
 };
 
 // Creates the directories of a log. On POSIX only for a new dataset: beneath a lost mount, all

@@ -122,13 +122,62 @@ TEST_F(LogTest, EveryVersionIsTheSameWithAndWithoutCheckpoints) {
   // Only a checkpoint lets the log open without this entry.
   fs::rename(get_entry_path(150), files_.get_root() / "entry");
   EXPECT_EQ(Log::open(root_).status(), Status());
-  std::ofstream(get_metadata_url(root_, fmt::format("checkpoints/{:020}.checkpoint-1", 200)))
+  std::ofstream(get_metadata_url(root_, fmt::format("checkpoints/{:020}.checkpoint-2", 200)))
       << "damaged";
   expect_open_error(StatusCode::kDataLoss, "150.json: it is missing");
   fs::rename(files_.get_root() / "entry", get_entry_path(150));
   expect_versions();
   fs::remove_all(get_metadata_url(root_, "checkpoints"));
   expect_versions();
+}
+
+TEST_F(LogTest, LegacyCheckpointIsUsedOnlyBeforeTheFirstCurrentOne) {
+  const auto get_checkpoint_url = [&](int version, int kind) {
+    return get_metadata_url(root_, fmt::format("checkpoints/{:020}.checkpoint-{}", version, kind));
+  };
+  // A checkpoint without its partitions stands for one without the members of later releases.
+  const auto write_legacy_checkpoint = [&] {
+    proto::DatasetSnapshot snapshot = log_.get_snapshot();
+    snapshot.clear_partitions();
+    ASSERT_EQ(write_checked_file(get_checkpoint_url(static_cast<int>(snapshot.version()), 1),
+                                 snapshot.SerializeAsString()),
+              Status());
+  };
+  append_entries(3);
+  write_legacy_checkpoint();
+  EXPECT_EQ(Log::open(root_).value().get_snapshot().partitions_size(), 3);
+  ASSERT_TRUE(fs::remove(get_checkpoint_url(0, 2)));
+  log_ = Log::open(root_).value();
+  EXPECT_EQ(log_.get_snapshot().partitions_size(), 0);
+  append_entries(2);
+  EXPECT_TRUE(fs::exists(get_checkpoint_url(3, 2)));
+  write_legacy_checkpoint();
+  EXPECT_EQ(Log::open(root_).value().get_snapshot().partitions_size(), 2);
+}
+
+TEST_F(LogTest, DeletedReceiptsGiveUpLostEntriesAcrossACheckpoint) {
+  append_entries(101);
+  for (const int version : {99, 100, 101}) fs::remove(get_entry_path(version));
+  expect_open_error(StatusCode::kDataLoss, "99.json: it is missing, but was written");
+  for (const int version : {99, 100, 101}) {
+    fs::remove(get_metadata_url(root_, fmt::format("receipts/{:020}", version)));
+  }
+  log_ = Log::open(root_).value();
+  ASSERT_EQ(append_test_entry(log_, "{expire: 'other'}"), Status());
+  append_entries(3);
+  EXPECT_EQ(Log::open(root_).value().get_snapshot().DebugString(),
+            log_.get_snapshot().DebugString());
+}
+
+TEST_F(LogTest, ReceiptShowsThatTheNewestEntryWasReplaced) {
+  const std::string other_root = files_.get_root() / "other";
+  fs::copy(root_, other_root, fs::copy_options::recursive);
+  Log other = Log::open(other_root).value();
+  ASSERT_EQ(append_test_entry(other, "{expire: 'other'}"), Status());
+  append_entries(1);
+  fs::copy_file(get_metadata_url(other_root, fmt::format("log/{:020}.json", 1)), get_entry_path(1),
+                fs::copy_options::overwrite_existing);
+  expect_open_error(StatusCode::kDataLoss, "1.json: it has replaced another entry");
 }
 
 TEST_F(LogTest, MissingEntryIsNeverTheEndOfTheLog) {

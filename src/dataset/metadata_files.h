@@ -15,10 +15,6 @@ inline constexpr uint64_t kMaxMetadataBytes = 2 * kGiB - 1;
 // What write_checked_file appends.
 inline constexpr size_t kFileChecksumBytes = 16;
 
-// An empty object in a superseded output on S3. An adopted output's manifest names no dataset, and
-// a reader's policy may deny the log, so nothing else would keep it from the stale records.
-inline constexpr std::string_view kSupersededMarkerName = "_superseded";
-
 // Returns ROOT/_dataset/RELATIVE_PATH.
 std::string get_metadata_url(std::string_view root_url, std::string_view relative_path);
 

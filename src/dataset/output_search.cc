@@ -132,7 +132,10 @@ void visit_logged_outputs(const proto::DatasetSnapshot& snapshot, const auto& vi
 // The output's transaction may have begun after `log` was read.
 Status check_logged_since(Log log, const std::string& path, const output::Manifest& manifest) {
   RS_RETURN_IF_ERROR(log.refresh());
-  if (make_logged_path_predicate(log.get_snapshot())(path)) return {};
+  if (make_logged_path_predicate(log.get_snapshot())(path) ||
+      is_copy_of_logged_output(log.get_snapshot(), manifest)) {
+    return {};
+  }
   const std::string url = storage::join_url(log.get_root_url(), path);
   return make_path_error(StatusCode::kDataLoss, url,
                          "dataset={}: the log ends at version={}, without transaction_id={} of "
@@ -180,9 +183,12 @@ uint32_t get_partition_depth(const proto::DatasetSnapshot& snapshot) {
 PathPredicate make_logged_path_predicate(const proto::DatasetSnapshot& snapshot) {
   std::set<std::string, std::less<>> paths;
   std::set<std::string, std::less<>> expired_names;
-  visit_logged_outputs(snapshot, [&](const auto& output) { paths.insert(output.path()); });
   for (const proto::Transaction& open : snapshot.transactions()) paths.insert(open.output_path());
   for (const proto::Partition& partition : snapshot.partitions()) {
+    for (const proto::DatasetOutput& output : partition.outputs()) paths.insert(output.path());
+    for (const proto::RetiredOutput& retired : partition.retired_outputs()) {
+      if (retired.state() != proto::RetiredOutput::DELETED) paths.insert(retired.output().path());
+    }
     if (partition.is_expired()) expired_names.insert(partition.name());
   }
   // The name of an expired month may also be that of the directory of its live nights.

@@ -39,7 +39,7 @@ Result<std::vector<std::string>> find_unlogged_outputs(const Log& log);
 uint32_t get_partition_depth(const proto::DatasetSnapshot& snapshot);
 
 // Returns a function for find_outputs, which is true for each output that the log has or reserves,
-// and for any other output of an expired partition.
+// unless it is deleted, and for any other output of an expired partition.
 std::function<bool(const std::string& path)> make_logged_path_predicate(
     const proto::DatasetSnapshot& snapshot);
 

@@ -4,9 +4,11 @@
 
 #include "base/fault_injection.h"
 #include "base/late_output.h"
+#include "base/shell_quoting.h"
 #include "base/units.h"
 #include "dataset/name_patterns.h"
 #include "dataset/output_search.h"
+#include "dataset/partition_format.h"
 #include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
@@ -25,6 +27,19 @@ const proto::RetiredOutput* find_retired_output(const proto::Partition& partitio
     return candidate.output().path() == path;
   });
   return retired == outputs.rend() ? nullptr : &*retired;
+}
+
+// A partition without live records may have the format of a file that was withdrawn.
+void drop_unmergeable_empty_outputs(SelectedOutputs& outputs) {
+  const auto with_records = std::ranges::find_if(
+      outputs, [](const SelectedOutput& output) { return has_live_records(*output.partition); });
+  if (outputs.empty()) return;
+  const proto::JobRequest& request =
+      (with_records == outputs.end() ? outputs.back() : *with_records).partition->request();
+  std::erase_if(outputs, [&](const SelectedOutput& output) {
+    return !has_live_records(*output.partition) &&
+           !can_merge_formats(output.partition->request(), request);
+  });
 }
 
 }  // namespace
@@ -96,6 +111,7 @@ Result<std::optional<SelectedOutputs>> OutputSelection::select_if(bool selects_a
       RS_RETURN_IF_ERROR(add_output(partition, entry, outputs));
     }
   }
+  drop_unmergeable_empty_outputs(outputs);
   if (has_match) return outputs;
   if (expired_partition != nullptr) return make_expired_error(*expired_partition);
   return std::nullopt;
@@ -185,7 +201,8 @@ Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& ou
     return make_path_error(StatusCode::kDataLoss, output.url,
                            "output={} is in version={} of the dataset, but was deleted: restore "
                            "it, or run `dataset sync --rebuild {}` or `dataset expire`",
-                           output.url, get_snapshot().version(), output.partition->name());
+                           output.url, get_snapshot().version(),
+                           quote_argument(escape_glob(output.partition->name())));
   }
   if (!manifest.ok() ||
       (manifest->job_id == entry.job_id() && manifest->commit_unix_ms == entry.commit_unix_ms() &&

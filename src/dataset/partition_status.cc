@@ -1,6 +1,7 @@
 #include "dataset/partition_status.h"
 
 #include "base/parallel.h"
+#include "base/shell_quoting.h"
 #include "dataset/pending_report.h"
 #include "storage/output_storage.h"
 #include "storage/url.h"
@@ -20,7 +21,7 @@ Status add_deleted_outputs(const std::string& root_url, const proto::Partition& 
         absl::IsNotFound(status)
             ? fmt::format("deleted: output={} has no manifest; run `dataset sync --rebuild {}` or "
                           "`dataset expire`",
-                          output.path(), partition.name())
+                          output.path(), quote_argument(escape_glob(partition.name())))
             : "unreadable: " + get_message(status));
   }
   return {};

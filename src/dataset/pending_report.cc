@@ -112,10 +112,12 @@ std::vector<std::string> describe_problems(const std::string& root_url,
   const std::string sync_command = format_sync_command(root_url, partition);
   if (const proto::Transaction* open = find_open_transaction(snapshot, partition.name())) {
     problems.push_back(fmt::format(
-        "open transaction: output={} is not committed yet; if its job has stopped, run `{}` to "
+        "open transaction: output={} is not committed yet; if its job has stopped, {} to "
         "continue it, or `rangesort dataset abort {} --partition {}`",
-        open->output_path(), sync_command, quote_argument(root_url),
-        quote_argument(escape_glob(partition.name()))));
+        open->output_path(),
+        open->planned_retractions().empty() ? fmt::format("run `{}`", sync_command)
+                                            : "repeat the correction or withdrawal",
+        quote_argument(root_url), quote_argument(escape_glob(partition.name()))));
   } else if (lacks_output(partition)) {
     problems.push_back(fmt::format(
         "no output: run `{}`, with --allow-empty to accept that it has no records", sync_command));

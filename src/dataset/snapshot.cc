@@ -282,8 +282,8 @@ class SnapshotEditor {
       for (const proto::Retraction& retraction : other.claim().retractions()) {
         RS_RETURN_IF_ERROR(require(
             !supersedes_table(partition, transaction, retraction.source().table_id()),
-            "the open transaction of partition={} retracts a source of partition={}: finish it "
-            "with `rangesort dataset sync`, or end it with `rangesort dataset abort`",
+            "the open transaction of partition={} retracts a source of partition={}: repeat its "
+            "command, or end it with `rangesort dataset abort`",
             other.partition(), partition.name()));
       }
     }
@@ -493,6 +493,7 @@ class SnapshotEditor {
     }
     apply_pending_change(claim.pending(), snapshot_.version(), *partition->mutable_pending_files());
     *partition->mutable_request() = transaction.request();
+    if (commit.has_output()) partition->mutable_request()->clear_expected_record_count();
     return {};
   }
 
@@ -715,8 +716,8 @@ Status check_no_open_transaction(const proto::DatasetSnapshot& snapshot,
                                  std::string_view partition_name) {
   if (find_open_transaction(snapshot, partition_name) == nullptr) return {};
   return make_error(StatusCode::kInvalidArgument,
-                    "partition={} has an open transaction: finish it with `rangesort dataset "
-                    "sync`, or end it with `rangesort dataset abort`",
+                    "partition={} has an open transaction: repeat the command that "
+                    "has begun it, or end it with `rangesort dataset abort`",
                     partition_name);
 }
 

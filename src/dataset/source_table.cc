@@ -196,4 +196,16 @@ Result<std::vector<UrlIndexEntry>> read_url_index(const std::string& root_url,
   return read_index(root_url, table_id, kUrlIndexSuffix, make_url_index);
 }
 
+std::vector<std::string> list_index_urls(const std::string& root_url,
+                                         const proto::DatasetSnapshot& snapshot) {
+  std::vector<std::string> urls;
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    for (const proto::SourceTableInfo& table : partition.tables()) {
+      urls.push_back(get_table_url(root_url, table.table_id(), kUrlIndexSuffix));
+      urls.push_back(get_table_url(root_url, table.table_id(), kChecksumIndexSuffix));
+    }
+  }
+  return urls;
+}
+
 }  // namespace rangesort::dataset

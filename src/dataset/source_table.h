@@ -56,4 +56,8 @@ uint64_t get_identity_checksum(const Content& content) {
   return content.identity_checksum() != 0 ? content.identity_checksum() : content.checksum();
 }
 
+// Returns the URLs of the indexes of all committed tables, oldest partition first.
+std::vector<std::string> list_index_urls(const std::string& root_url,
+                                         const proto::DatasetSnapshot& snapshot);
+
 }  // namespace rangesort::dataset

@@ -66,7 +66,6 @@ Result<uint64_t> set_tag(Log& log, const std::string& name,
     tag.set_version(number);
     return changes;
   }));
-  RS_RETURN_IF_ERROR(log.sync_head());
   return number;
 }
 

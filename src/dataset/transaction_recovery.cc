@@ -1,13 +1,29 @@
 #include "dataset/transaction_recovery.h"
 
 #include "base/fault_injection.h"
-#include "dataset/metadata_files.h"
+#include "dataset/output_access.h"
 #include "dataset/snapshot.h"
+#include "dataset/stale_outputs.h"
 #include "output/manifest.h"
 #include "storage/gateway_reply.h"
 #include "storage/url.h"
 
 namespace rangesort::dataset {
+namespace {
+
+Status mark_outputs_before_commit(const Log& log, const proto::Transaction& transaction,
+                                  const proto::DatasetChange& commit) {
+  if (transaction.superseded_paths().empty() && transaction.claim().retractions().empty())
+    return {};
+  proto::DatasetSnapshot next = log.get_snapshot();
+  proto::DatasetEntry entry;
+  entry.set_version(next.version() + 1);
+  *entry.add_changes() = commit;
+  RS_RETURN_IF_ERROR(apply_entry(entry, next));
+  return mark_stale_outputs(log, next, log.get_snapshot());
+}
+
+}  // namespace
 
 Result<std::optional<proto::DatasetChange>> find_publication(
     const Log& log, const proto::Transaction& transaction) {
@@ -21,12 +37,6 @@ Result<std::optional<proto::DatasetChange>> find_publication(
   RS_RETURN_IF_ERROR(manifest.status());
   if (manifest->job_id != transaction.claim().job_id()) return std::nullopt;
   RS_RETURN_IF_ERROR(log.get_storage().sync_output(output_url));
-  for (const std::string& path : transaction.superseded_paths()) {
-    if (!is_s3_url(output_url) || path == transaction.output_path()) continue;
-    const std::string url = storage::join_url(log.get_root_url(), path);
-    RS_RETURN_IF_ERROR(storage::ignore_already_exists(
-        log.get_storage().create_if_absent(storage::join_url(url, kSupersededMarkerName), "")));
-  }
   proto::DatasetChange change;
   change.mutable_commit()->set_transaction_id(transaction.transaction_id());
   proto::DatasetOutput& output = *change.mutable_commit()->mutable_output();
@@ -37,6 +47,8 @@ Result<std::optional<proto::DatasetChange>> find_publication(
   if (const uint64_t checksum = output::sum_source_checksums(*manifest); checksum != 0) {
     output.mutable_source_column()->set_checksum(checksum);
   }
+  record_directory_rules(output_url, output);
+  RS_RETURN_IF_ERROR(mark_outputs_before_commit(log, transaction, change));
   return change;
 }
 
@@ -63,14 +75,13 @@ Status commit_published_transactions(Log& log) {
 }
 
 Status abort_transaction(Log& log, const std::string& transaction_id) {
-  RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
+  return log.append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
     const proto::Transaction* const transaction = find_transaction(head, transaction_id);
     if (transaction == nullptr) return Changes();
     RS_ASSIGN_OR_RETURN(auto change, stop_publication(log, *transaction));
     if (!change) change.emplace().set_abort(transaction_id);
     return Changes{*std::move(change)};
-  }));
-  return log.sync_head();
+  });
 }
 
 }  // namespace rangesort::dataset

@@ -11,7 +11,7 @@
 namespace rangesort::dataset {
 
 // Returns the commit of `transaction` if its claim's output is published, and makes that durable.
-// Marks the outputs that it supersedes; see kSupersededMarkerName.
+// Marks the outputs that it makes stale; see dataset/stale_outputs.h.
 Result<std::optional<proto::DatasetChange>> find_publication(const Log& log,
                                                              const proto::Transaction& transaction);
 

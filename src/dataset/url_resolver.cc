@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "dataset/metadata_files.h"
+#include "dataset/stale_outputs.h"
 #include "storage/url.h"
 
 namespace rangesort::dataset {
@@ -17,17 +17,15 @@ Result<Log> open_whole_log(const std::string& root_url) {
                          "dataset={}: log entry 0 is missing; restore it from a backup", root_url);
 }
 
-Status check_not_superseded(const std::string& output_url) {
-  if (!is_s3_url(output_url)) return {};
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
-  const std::string marker_url = storage::join_url(output_url, kSupersededMarkerName);
-  // Without s3:ListBucket, an absent key is denied.
-  const Status status = storage->get_file_info(marker_url).status();
-  if (!status.ok()) return keep_outage(status);
-  return make_path_error(StatusCode::kPermissionDenied, output_url,
-                         "output={} was superseded in a dataset whose ROOT/_dataset is denied or "
-                         "absent: allow reading it, or, in a copy of the output, delete {}",
-                         output_url, marker_url);
+Status check_not_stale(const std::string& output_url) {
+  RS_ASSIGN_OR_RETURN(const bool is_stale, has_stale_marker(output_url));
+  if (!is_stale) return {};
+  return make_path_error(
+      StatusCode::kPermissionDenied, output_url,
+      "output={} was superseded or corrected in a dataset whose ROOT/_dataset is "
+      "denied or absent: allow reading it, or, to read the outdated records of a "
+      "copy, delete {}",
+      output_url, get_stale_marker_url(output_url));
 }
 
 }  // namespace
@@ -73,7 +71,7 @@ Result<OutputSelection*> UrlResolver::open_dataset(const std::string& root_url,
 Result<std::string> check_outside_dataset(const std::string& output_url,
                                           const output::Manifest& manifest) {
   if (!manifest.dataset) {
-    RS_RETURN_IF_ERROR(check_not_superseded(output_url));
+    RS_RETURN_IF_ERROR(check_not_stale(output_url));
     return "";
   }
   std::string root_url = output_url;
@@ -88,6 +86,7 @@ Result<std::string> check_outside_dataset(const std::string& output_url,
                       "transaction with `dataset sync`",
                       output_url, root_url);
   }
+  RS_RETURN_IF_ERROR(check_not_stale(output_url));
   return fmt::format(
       "output={} is a copy of an output of partition={}, without the log of its dataset: that may "
       "have corrected it or added late files",

@@ -8,8 +8,9 @@
 #include "base/parallel.h"
 #include "base/units.h"
 #include "dataset/lease.h"
-#include "dataset/metadata_files.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_table.h"
+#include "dataset/stale_outputs.h"
 #include "output/listed_files.h"
 #include "storage/gateway_reply.h"
 #include "storage/storage_errors.h"
@@ -40,8 +41,9 @@ Changes advance_outputs(const proto::DatasetSnapshot& snapshot, RetiredOutput::S
 }
 
 // The manifest goes last, so that a repeat knows the files. Until then a reader finds files
-// missing, and fails. Other files in the directory stay, and so does another job's output.
-Status delete_output(const Log& log, const proto::DatasetOutput& retired) {
+// missing, and fails. Other files in the directory stay, and so does another job's output. Returns
+// whether the output was there.
+Result<bool> delete_output(const Log& log, const proto::DatasetOutput& retired) {
   storage::OutputStorage& storage = log.get_storage();
   const std::string output_url = storage::join_url(log.get_root_url(), retired.path());
   const Result<output::Manifest> manifest = output::read_manifest(storage, output_url);
@@ -49,19 +51,51 @@ Status delete_output(const Log& log, const proto::DatasetOutput& retired) {
     return change_error_code(manifest.status(), StatusCode::kUnavailable);
   }
   RS_RETURN_IF_ERROR(storage::ignore_not_found(manifest.status()));
-  if (manifest.ok() && manifest->job_id == retired.job_id()) {
+  const bool is_present = manifest.ok() && manifest->job_id == retired.job_id() &&
+                          manifest->commit_unix_ms == retired.commit_unix_ms();
+  if (is_present) {
+    const std::string manifest_url = storage::join_url(output_url, output::kManifestName);
     const std::vector<std::string> urls = output::list_file_urls(output_url, *manifest);
+    std::set<std::string> directory_urls = {output_url};
+    for (const std::string& url : urls) directory_urls.insert(storage::get_parent_url(url));
+    for (const std::string& url : directory_urls) {
+      const std::string link_path = find_link_below_root(log.get_root_url(), url);
+      if (link_path.empty()) continue;
+      return make_path_error(
+          StatusCode::kFailedPrecondition, link_path,
+          "output={} is no longer needed, but vacuum does not follow the symbolic "
+          "link path={}; delete the output or the link yourself",
+          output_url, link_path);
+    }
     RS_RETURN_IF_ERROR(run_in_parallel(urls.size(), kStorageConcurrency, [&](size_t index, size_t) {
       RS_RETURN_IF_ERROR(inject_fault("vacuum.delete", urls[index]));
       return storage.delete_file(urls[index]);
     }));
-    RS_RETURN_IF_ERROR(storage.delete_file(storage::join_url(output_url, output::kManifestName)));
+    // After a power loss, no file may be left without the manifest.
+    RS_RETURN_IF_ERROR(storage::ignore_not_found(storage.sync_output(manifest_url)));
+    RS_RETURN_IF_ERROR(storage.delete_file(manifest_url));
   }
-  if (is_s3_url(output_url)) {
-    return storage.delete_file(storage::join_url(output_url, kSupersededMarkerName));
+  if (!find_link_below_root(log.get_root_url(), output_url).empty()) return is_present;
+  RS_RETURN_IF_ERROR(delete_stale_marker(output_url));
+  if (!is_s3_url(output_url)) ::rmdir(output_url.c_str());  // Fails unless it is empty.
+  return is_present;
+}
+
+// On a file system, the output may have been on an absent mount, or back after a power loss.
+bool may_have_returned(const Log& log, const RetiredOutput& retired) {
+  const std::string url = storage::join_url(log.get_root_url(), retired.output().path());
+  return retired.state() == RetiredOutput::DELETED && !is_s3_url(url) &&
+         retired.successor_path() != retired.output().path() && ::access(url.c_str(), F_OK) == 0;
+}
+
+// On a full disk, the entry takes the space of indexes, which are recomputed from their tables.
+Status append_to_full_disk(Log& log, const Log::ChangeBuilder& build_changes) {
+  Status status = log.append(build_changes);
+  for (const std::string& url : list_index_urls(log.get_root_url(), log.get_snapshot())) {
+    if (!absl::IsResourceExhausted(status) || is_s3_url(url)) break;
+    if (::unlink(url.c_str()) == 0) status = log.append(build_changes);
   }
-  ::rmdir(output_url.c_str());  // Fails unless it is empty.
-  return {};
+  return status;
 }
 
 }  // namespace
@@ -74,10 +108,9 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
            !is_being_compacted(log.get_snapshot(), retired.output().path());
   };
   if (!is_dry_run) {
-    RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) {
+    RS_RETURN_IF_ERROR(append_to_full_disk(log, [&](const proto::DatasetSnapshot& head) {
       return advance_outputs(head, RetiredOutput::RETAINED, is_unneeded);
     }));
-    RS_RETURN_IF_ERROR(log.sync_head());
   }
   std::set<std::string> paths;
   Status first_error;
@@ -85,10 +118,11 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
     for (const RetiredOutput& retired : partition.retired_outputs()) {
       const bool would_release =
           is_dry_run && retired.state() == RetiredOutput::RETAINED && is_unneeded(retired);
-      if (retired.state() != RetiredOutput::RELEASED && !would_release) continue;
-      const Status status = is_dry_run ? Status() : delete_output(log, retired.output());
-      if (status.ok()) paths.insert(retired.output().path());
-      first_error.Update(status);
+      const bool is_released = retired.state() == RetiredOutput::RELEASED || would_release;
+      if (!is_released && (is_dry_run || !may_have_returned(log, retired))) continue;
+      const Result<bool> was_present = is_dry_run ? true : delete_output(log, retired.output());
+      if (was_present.ok() && (is_released || *was_present)) paths.insert(retired.output().path());
+      first_error.Update(was_present.status());
     }
   }
   if (!is_dry_run) {
@@ -98,6 +132,10 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
       });
     }));
     first_error.Update(delete_ended_leases(log));
+    // Release 2.0 marked no output on a file system.
+    if (!is_s3_url(log.get_root_url())) {
+      first_error.Update(mark_stale_outputs(log, log.get_snapshot(), {}));
+    }
   }
   RS_RETURN_IF_ERROR(first_error);
   return std::vector<std::string>(paths.begin(), paths.end());

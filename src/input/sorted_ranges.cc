@@ -141,10 +141,7 @@ void check_dataset_sources(const proto::JobRequest& request, const ListedOutput&
                          "its range files hold retracted records, so they cannot be sources of a "
                          "dataset; use `dataset export` first");
   } else if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
-    refusals.add_refusal(output.url,
-                         "is a sorted output, and the dataset would not recognize its source files "
-                         "if they arrived too; deliver those instead, skip it with --exclude, or "
-                         "sort it with `dataset sync --duplicate-files keep`");
+    refusals.add_refusal(output.url, "{}", kSortedOutputInDataset);
   }
 }
 

@@ -7,6 +7,11 @@
 
 namespace rangesort::input {
 
+inline constexpr std::string_view kSortedOutputInDataset =
+    "is a sorted output, and the dataset would not recognize its source files if they arrived too; "
+    "deliver those instead, skip it with --exclude, or sort it with `dataset sync "
+    "--duplicate-files keep`";
+
 // Sets InputFile.sorted_range, and the exact size, of the range files of each whole output that
 // has block checksums and is sorted by the key of `request`. At fixed width, the output's key may
 // have further bytes. Text qualifies only without long rows. Sets InputFile.sources of the range

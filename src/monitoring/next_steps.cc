@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/shell_quoting.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::monitoring {
@@ -31,7 +32,7 @@ std::vector<std::string> list_input_steps(const proto::JobStatus& job) {
     if (lacks_files || !job.changed_files().empty() || !job.input_warning().empty()) {
       steps.push_back(
           fmt::format("`rangesort dataset status {}` lists the files that are still pending",
-                      job.dataset_url()));
+                      quote_argument(job.dataset_url())));
     }
     return steps;
   }

@@ -296,6 +296,10 @@ Status validate_manifest(const Manifest& manifest) {
     const Status status = parse_columns(manifest.columns, format.get_layout()).status();
     if (!status.ok()) return make_data_loss_error("{}", get_message(status));
   }
+  // It becomes a part of file names.
+  if (manifest.job_id.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+    return make_data_loss_error("job_id={} has a slash or a NUL byte", manifest.job_id);
+  }
   RS_RETURN_IF_ERROR(validate_path(manifest.input_list_path));
   RS_RETURN_IF_ERROR(validate_rejected_records(manifest.rejected));
   absl::flat_hash_set<std::string_view> paths;

@@ -1,6 +1,7 @@
 #include "storage/posix_access.h"
 
 #include <endian.h>
+#include <fcntl.h>
 #include <linux/limits.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
@@ -8,6 +9,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "storage/storage_errors.h"
@@ -16,9 +18,10 @@ namespace rangesort::storage {
 namespace {
 
 constexpr const char* kAccessAcl = "system.posix_acl_access";
+constexpr const char* kDefaultAcl = "system.posix_acl_default";
 constexpr const char* kSecurityLabel = "security.selinux";
-constexpr const char* kAttributeNames[] = {kAccessAcl, "system.posix_acl_default",
-                                           "system.nfs4_acl", kSecurityLabel};
+constexpr const char* kAttributeNames[] = {kAccessAcl, kDefaultAcl, "system.nfs4_acl",
+                                           kSecurityLabel};
 
 // Without an ACL, the group is irrelevant if its members have the permissions of everybody else,
 // and new files do not inherit it.
@@ -39,6 +42,16 @@ void add_owner_to_acl(AccessRules& rules) {
 }
 
 }  // namespace
+
+bool is_access_attribute(std::string_view name) {
+  return std::ranges::count(kAttributeNames, name) > 0;
+}
+
+bool admits_everyone(const AccessRules& rules) {
+  constexpr mode_t kReadBits = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+  return (rules.mode & kReadBits) == kReadBits && !rules.attributes.contains(kAccessAcl) &&
+         !rules.attributes.contains(kDefaultAcl);
+}
 
 Result<AccessRules> read_access_rules(const std::string& path) {
   struct stat status {};
@@ -97,6 +110,29 @@ Result<AccessRules> make_replacement_rules(const std::string& path) {
   if (rules.owner != ::geteuid()) add_owner_to_acl(rules);
   rules.owner = ::geteuid();
   return rules;
+}
+
+void admit_directory_readers(const std::string& path, const std::string& directory_path) {
+  struct stat file {};
+  struct stat directory {};
+  if (::stat(path.c_str(), &file) != 0 || ::stat(directory_path.c_str(), &directory) != 0 ||
+      (file.st_mode & S_IROTH) != 0 ||
+      ::getxattr(directory_path.c_str(), kDefaultAcl, nullptr, 0) >= 0) {
+    return;
+  }
+  mode_t read_bits = directory.st_mode & (S_IRGRP | S_IROTH);
+  const uid_t owner = ::geteuid() == 0 ? directory.st_uid : file.st_uid;
+  if ((owner != file.st_uid || directory.st_gid != file.st_gid) &&
+      ::lchown(path.c_str(), owner, directory.st_gid) != 0 && (read_bits & S_IROTH) == 0) {
+    return;
+  }
+  // With an ACL, the directory's group bits are its mask, and not the rights of its group.
+  if ((read_bits & S_IROTH) == 0 &&
+      ::getxattr(directory_path.c_str(), kAccessAcl, nullptr, 0) >= 0) {
+    read_bits = 0;
+  }
+  if ((read_bits & ~file.st_mode) == 0) return;
+  ::fchmodat(AT_FDCWD, path.c_str(), (file.st_mode & ACCESSPERMS) | read_bits, AT_SYMLINK_NOFOLLOW);
 }
 
 }  // namespace rangesort::storage

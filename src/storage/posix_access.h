@@ -21,11 +21,20 @@ struct AccessRules {
 
 Result<AccessRules> read_access_rules(const std::string& path);
 
+bool is_access_attribute(std::string_view name);
+
+// Whether every user may list and enter a directory with these rules.
+bool admits_everyone(const AccessRules& rules);
+
 // Changes whatever differs from `rules`. Returns whether anything did.
 Result<bool> apply_access_rules(const std::string& path, const AccessRules& rules);
 
 // Returns the rules that this process can give a new directory, so that it admits the same users as
 // the directory `path`. Returns kInvalidArgument if there are none.
 Result<AccessRules> make_replacement_rules(const std::string& path);
+
+// Lets those who may list `directory_path` read the new file `path` in it, as far as this process
+// and the mount allow. Does nothing if a default ACL has decided that.
+void admit_directory_readers(const std::string& path, const std::string& directory_path);
 
 }  // namespace rangesort::storage

@@ -13,6 +13,7 @@
 #include "base/page_cache.h"
 #include "base/random_id.h"
 #include "storage/expected_mounts.h"
+#include "storage/posix_access.h"
 #include "storage/posix_files.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -182,10 +183,12 @@ Status PosixStorage::create_if_absent(const std::string& url, std::string_view c
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   // A staged file keeps its mode in the output, and until then its directory protects it.
   const std::string directory_path = get_parent_url(url);
-  const bool is_shared = is_staging_directory(directory_path) ||
-                         get_base_name(get_parent_url(directory_path)) == kDatasetDirectoryName;
+  const bool is_in_log = get_base_name(get_parent_url(directory_path)) == kDatasetDirectoryName;
+  const bool is_shared = is_in_log || is_staging_directory(directory_path);
   const mode_t mode = is_shared ? DEFFILEMODE : S_IRUSR | S_IWUSR;
   RS_RETURN_IF_ERROR(write_new_file(temporary_path, content, mode));
+  // Every user of a dataset needs each file of its log, whatever the writer's umask.
+  if (is_in_log) admit_directory_readers(temporary_path, directory_path);
   // The write may have gone beneath a mount point. After a later unmount, the link has no source.
   RS_RETURN_IF_ERROR(check_mount(url));
   RS_RETURN_IF_ERROR(inject_fault("create.link", url));

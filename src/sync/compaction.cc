@@ -9,6 +9,7 @@
 #include "dataset/lease.h"
 #include "dataset/name_patterns.h"
 #include "dataset/snapshot.h"
+#include "dataset/stale_outputs.h"
 #include "dataset/transaction_recovery.h"
 #include "proto/persistent_state.h"
 #include "storage/url.h"
@@ -70,6 +71,7 @@ class PartitionCompaction {
              count_outputs(*partition) > 0;
     };
     if (!needs_compaction(log_.get_snapshot())) return false;
+    RS_RETURN_IF_ERROR(dataset::check_retraction_consent(log_.get_root_url(), log_.get_snapshot()));
     proto::DatasetChange change;
     proto::Transaction& transaction = *change.mutable_begin();
     transaction.set_transaction_id(generate_random_id());
@@ -93,17 +95,30 @@ class PartitionCompaction {
     return dataset::find_transaction(log_.get_snapshot(), transaction.transaction_id()) != nullptr;
   }
 
-  // Requires: there is an open compaction. Ends it, unless the outcome is unknown.
-  Status run_compaction() {
+  // Requires: there is an open compaction. Ends it, unless the outcome is unknown, another
+  // command's job runs, or `keeps_failed_job` and a repeat can continue the job.
+  Status run_compaction(bool keeps_failed_job = true) {
     const proto::Transaction open = *find_open();
     const Result<proto::JobRequest> request = make_request(open);
     console::print_notice(fmt::format("partition={}: merging output_count={} into output={}", name_,
                                       open.superseded_paths_size(), get_output_url(open)));
-    Status status = request.ok() ? run_job(cluster_, *request).status : request.status();
+    JobOutcome outcome;
+    outcome.status = request.status();
+    if (request.ok()) outcome = run_job(cluster_, *request);
+    const Status& status = outcome.status;
     if (is_unknown(status)) {
       // Local processes end with this command.
       if (cluster_.is_local())
         dataset::release_lease(log_.get_root_url(), open.transaction_id()).IgnoreError();
+      return status;
+    }
+    if (!status.ok() && outcome.job.job_id().empty()) {
+      RS_ASSIGN_OR_RETURN(const auto job, cluster_.find_open_job(get_output_url(open)));
+      if (job && proto::is_unfinished(job->state())) return status;
+    }
+    if (keeps_failed_job && outcome.job.state() == proto::FAILED &&
+        outcome.job.error().retryable() && has_live_inputs(open)) {
+      RS_RETURN_IF_ERROR(dataset::release_lease(log_.get_root_url(), open.transaction_id()));
       return status;
     }
     RS_RETURN_IF_ERROR(dataset::abort_transaction(log_, open.transaction_id()));
@@ -115,6 +130,14 @@ class PartitionCompaction {
  private:
   std::string get_output_url(const proto::Transaction& open) const {
     return storage::join_url(log_.get_root_url(), open.output_path());
+  }
+
+  bool has_live_inputs(const proto::Transaction& open) {
+    return log_.refresh().ok() &&
+           std::ranges::all_of(open.superseded_paths(), [&](const std::string& path) {
+             return dataset::find_live_output(*dataset::find_partition(log_.get_snapshot(), name_),
+                                              path) != nullptr;
+           });
   }
 
   Status cancel_job(const proto::Transaction& open) {
@@ -246,7 +269,7 @@ Status compact_late_outputs(Log& log, JobCluster& cluster, const std::string& pa
     return count_mergeable_outputs(record_counts);
   };
   RS_ASSIGN_OR_RETURN(const bool has_begun, compaction.try_begin(count_outputs));
-  return has_begun ? compaction.run_compaction() : Status();
+  return has_begun ? compaction.run_compaction(/*keeps_failed_job=*/false) : Status();
 }
 
 }  // namespace rangesort::sync

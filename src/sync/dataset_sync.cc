@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/refusal_reason.h"
+#include "base/shell_quoting.h"
 #include "base/sizes.h"
 #include "base/units.h"
 #include "console/console.h"
@@ -16,6 +17,7 @@
 #include "output/manifest.h"
 #include "storage/url.h"
 #include "sync/compaction.h"
+#include "sync/declarations.h"
 #include "sync/input_roots.h"
 #include "sync/input_templates.h"
 #include "sync/output_checks.h"
@@ -70,7 +72,10 @@ class DatasetSync {
   Result<SyncResult> sync_dataset() && {
     RS_RETURN_IF_ERROR(open_dataset());
     RS_RETURN_IF_ERROR(select_partitions());
-    if (!options_.is_dry_run) RS_RETURN_IF_ERROR(record_settings());
+    if (!options_.is_dry_run) {
+      RS_RETURN_IF_ERROR(record_settings());
+      RS_RETURN_IF_ERROR(record_declarations(*log_, targets_));
+    }
     result_.partitions.resize(targets_.size());
     for (size_t index = 0; index < targets_.size(); ++index) {
       result_.partitions[index].name = targets_[index].name;
@@ -177,6 +182,7 @@ class DatasetSync {
     }
     for (PartitionTarget& target : targets_) {
       target.is_watched = options_.is_watching;
+      target.is_nightly = options_.night.has_value();
       RS_RETURN_IF_ERROR(check_target(target));
     }
     return {};
@@ -342,6 +348,10 @@ class DatasetSync {
         options.verified_job_ids.insert(job.job_id());
       }
     }
+    const auto night = std::ranges::find(targets_, true, &PartitionTarget::is_primary);
+    if (options_.night && night != targets_.end() && reads_records && !options_.verified_bytes) {
+      options.fully_read_paths = list_recent_outputs(get_snapshot(), night->name);
+    }
     RS_ASSIGN_OR_RETURN(auto errors, check_outputs(*log_, options, stop_.get_token()));
     for (PartitionResult& result : result_.partitions) result.status.Update(errors[result.name]);
     return {};
@@ -354,10 +364,10 @@ class DatasetSync {
     if (!result.deleted_paths.empty()) {
       result.status = make_error(
           StatusCode::kDataLoss,
-          "output={} was deleted, so reads of it fail; sort it again with `dataset sync --rebuild "
-          "{}`, or give it up with `dataset expire --partition {}`",
-          storage::join_url(options_.root_url, *result.deleted_paths.begin()), target.name,
-          target.name);
+          "output={0} was deleted, so reads of it fail; sort it again with `dataset sync --rebuild "
+          "{1}`, or give it up with `dataset expire --partition {1}`",
+          storage::join_url(options_.root_url, *result.deleted_paths.begin()),
+          quote_argument(escape_glob(target.name)));
     } else if (options_.night && target.is_primary && !has_outputs && !result.has_input &&
                result.action < PartitionResult::Action::kSort &&
                (partition == nullptr || !partition->is_expired())) {
@@ -394,7 +404,10 @@ class DatasetSync {
 
 void apply_settings(const SyncOptions& options, proto::DatasetSettings& settings) {
   if (options.identity_scope) settings.set_identity_scope(*options.identity_scope);
-  if (options.correction_method) settings.set_correction_method(*options.correction_method);
+  if (options.correction_method) {
+    settings.set_correction_method(*options.correction_method);
+    settings.set_allows_retractions(true);
+  }
   if (options.expected_interval_ms)
     settings.set_expected_interval_ms(*options.expected_interval_ms);
   if (options.retention_ms) settings.set_retention_ms(*options.retention_ms);

@@ -1,12 +1,15 @@
 #include "sync/job_cluster.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "console/console.h"
 #include "console/progress_display.h"
+#include "dataset/log.h"
 #include "proto/persistent_state.h"
 #include "storage/storage.h"
 #include "storage/url.h"
+#include "sync/root_mounts.h"
 
 namespace rangesort::sync {
 namespace {
@@ -28,11 +31,20 @@ JobCluster::~JobCluster() {
     is_resumable = !job_ids.ok() || !job_ids->empty();
   }
   processes_.reset();
-  if (is_resumable) {
+  if (is_resumable || may_have_open_transaction()) {
     console::print_notice("state and logs are kept in " + directories_->get_work_directory());
   } else if (const Status status = directories_->delete_all(); !status.ok()) {
     console::print_warning(get_message(status));
   }
+}
+
+// Without the state, the next command would have another cluster id, and wait for the lease.
+bool JobCluster::may_have_open_transaction() const {
+  if (cluster_id_.empty()) return false;
+  const Result<dataset::Log> log = dataset::Log::open(root_url_);
+  if (!log.ok()) return !absl::IsNotFound(log.status());
+  return std::ranges::count(log->get_snapshot().transactions(), cluster_id_,
+                            &proto::Transaction::cluster_id) > 0;
 }
 
 Result<client::CoordinatorClient*> JobCluster::get_client() {
@@ -47,6 +59,7 @@ Result<client::CoordinatorClient*> JobCluster::get_client() {
 
 Status JobCluster::start_processes() {
   processes_.reset();
+  RS_RETURN_IF_ERROR(record_root_mounts(root_url_));
   // The work directory is a hidden sibling of this one, and so on the dataset's storage.
   RS_ASSIGN_OR_RETURN(
       directories_,
@@ -84,7 +97,7 @@ Result<std::string> JobCluster::get_cluster_id() {
   proto::ClientRequest request;
   request.set_confirm_leader(true);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_request(request));
-  return reply.cluster_id();
+  return cluster_id_ = reply.cluster_id();
 }
 
 Result<std::optional<proto::JobStatus>> JobCluster::find_open_job(const std::string& output_url) {
@@ -111,7 +124,7 @@ Status JobCluster::cancel_job(const std::string& job_id) {
 }
 
 Status JobCluster::check_root_is_available() {
-  if (is_local()) return {};
+  if (is_local()) return check_root_mounts(root_url_);
   // The coordinator inspects the output first, and then refuses this input.
   proto::ClientRequest request;
   proto::JobRequest& job = *request.mutable_dry_run();

@@ -32,7 +32,7 @@ class JobCluster {
         stop_(stop) {}
   JobCluster(const JobCluster&) = delete;
   JobCluster& operator=(const JobCluster&) = delete;
-  // Deletes the directories of local processes, unless they hold an unfinished job.
+  // Deletes the directories of local processes, unless they have an unfinished job or transaction.
   ~JobCluster();
 
   bool is_local() const { return options_.is_local(); }
@@ -45,7 +45,7 @@ class JobCluster {
   Result<std::optional<proto::JobStatus>> find_open_job(const std::string& output_url);
   Status cancel_job(const std::string& job_id);
 
-  // Returns kUnavailable if the coordinator has seen the root on a mount that is now absent.
+  // Returns kUnavailable if the cluster's jobs have used the root on a mount that is now absent.
   Status check_root_is_available();
 
   // Sets the fields that depend on the cluster.
@@ -53,6 +53,7 @@ class JobCluster {
 
  private:
   Status start_processes();
+  bool may_have_open_transaction() const;
   Result<proto::ClientReply> send_request(const proto::ClientRequest& request);
 
   const ClusterOptions options_;
@@ -62,6 +63,7 @@ class JobCluster {
   std::optional<launcher::SortDirectories> directories_;
   std::unique_ptr<launcher::TemporaryCluster> processes_;
   std::optional<client::CoordinatorClient> client_;
+  std::string cluster_id_;  // Empty until get_cluster_id has returned it.
 };
 
 }  // namespace rangesort::sync

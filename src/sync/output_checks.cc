@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "base/random_number.h"
+#include "dataset/partition_order.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "output/record_stream.h"
@@ -21,6 +22,7 @@ using proto::PendingFile;
 constexpr uint64_t kSliceBytes = 16 * kMiB;
 // Each output holds its manifest in memory, and may make kStorageConcurrency requests.
 constexpr size_t kOutputConcurrency = 4;
+constexpr size_t kRecentNightCount = 3;
 
 struct CheckedOutput {
   std::string partition_name;
@@ -29,6 +31,11 @@ struct CheckedOutput {
   uint64_t size_bytes = 0;  // Of its records. 0 unless they may be verified.
   Status status;
 };
+
+// An output that cannot be read is damaged, unless the cause is temporary, or is this process's.
+bool is_damage(const Status& status) {
+  return absl::IsDataLoss(status) || absl::IsInternal(status);
+}
 
 Status check_file_sizes(const std::string& url, const output::Manifest& manifest) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
@@ -80,7 +87,7 @@ Status verify_bytes(output::OutputFiles& files, uint64_t offset_bytes, uint64_t 
   for (uint64_t index = offset_bytes / kSliceBytes;
        index * kSliceBytes < offset_bytes + size_bytes && !stop_token.stop_requested(); ++index) {
     Status status = verify_slice(files, index);
-    if (absl::IsDataLoss(status)) output.damaged_slice_index = index;
+    if (is_damage(status)) output.damaged_slice_index = index;
     RS_RETURN_IF_ERROR(status);
   }
   return {};
@@ -108,7 +115,12 @@ Status check_metadata(const std::string& root_url, const OutputCheckOptions& opt
                                     manifest.count_units(range) * manifest.record_size, stop_token,
                                     output));
   }
-  output.size_bytes = files.get_unit_start(manifest.ranges.size()) * manifest.record_size;
+  if (options.verified_job_ids.contains(output.entry.job_id())) return {};
+  const uint64_t size_bytes = files.get_unit_start(manifest.ranges.size()) * manifest.record_size;
+  if (options.fully_read_paths.contains(output.entry.path())) {
+    return verify_bytes(files, 0, size_bytes, stop_token, output);
+  }
+  output.size_bytes = size_bytes;
   return {};
 }
 
@@ -167,7 +179,7 @@ dataset::Changes describe_damage(const proto::DatasetSnapshot& head,
                                  std::span<const CheckedOutput> outputs) {
   dataset::Changes changes;
   for (const CheckedOutput& output : outputs) {
-    const bool is_damaged = absl::IsDataLoss(output.status);
+    const bool is_damaged = is_damage(output.status);
     if (!is_live(head, output) || (!is_damaged && !output.status.ok())) continue;
     const proto::Partition& partition = *dataset::find_partition(head, output.partition_name);
     std::vector<PendingFile> entries;
@@ -201,11 +213,10 @@ Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
     output.status = stop_token.stop_requested()
                         ? absl::UnavailableError("the command was interrupted")
                         : check_metadata(root_url, options, stop_token, output);
-    if (options.verified_job_ids.contains(output.entry.job_id())) output.size_bytes = 0;
     return Status();
   }));
   verify_random_share(root_url, options.verified_bytes, stop_token, outputs);
-  const bool has_damage = std::ranges::any_of(outputs, absl::IsDataLoss, &CheckedOutput::status);
+  const bool has_damage = std::ranges::any_of(outputs, is_damage, &CheckedOutput::status);
   if (has_damage) RS_RETURN_IF_ERROR(log.refresh());
   if (options.records_damage && !describe_damage(log.get_snapshot(), outputs).empty()) {
     RS_RETURN_IF_ERROR(log.append(
@@ -213,12 +224,29 @@ Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
   }
   std::map<std::string, Status> errors;
   for (const CheckedOutput& output : outputs) {
-    if ((absl::IsDataLoss(output.status) || absl::IsUnavailable(output.status)) &&
+    if ((is_damage(output.status) || absl::IsUnavailable(output.status)) &&
         is_live(log.get_snapshot(), output)) {
       errors.emplace(output.partition_name, output.status);
     }
   }
   return errors;
+}
+
+std::set<std::string> list_recent_outputs(const proto::DatasetSnapshot& snapshot,
+                                          const std::string& night_name) {
+  std::set<std::string> paths;
+  const proto::Partition* const night = dataset::find_partition(snapshot, night_name);
+  if (night == nullptr) return paths;
+  for (const proto::DatasetOutput& output : night->outputs()) paths.insert(output.path());
+  std::vector<const proto::Partition*> earlier = dataset::list_ordered_partitions(snapshot);
+  earlier.erase(std::ranges::find(earlier, night), earlier.end());
+  std::erase_if(earlier, [&](const auto* other) { return other->series() != night->series(); });
+  for (const auto* other : std::span(earlier).last(std::min(earlier.size(), kRecentNightCount))) {
+    for (int index = 1; index < other->outputs_size(); ++index) {
+      paths.insert(other->outputs(index).path());
+    }
+  }
+  return paths;
 }
 
 }  // namespace rangesort::sync

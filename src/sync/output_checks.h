@@ -1,4 +1,4 @@
-// Finds damage in a dataset's live outputs, at a cost that does not depend on their bytes.
+// Finds damage in a dataset's live outputs, at a cost that does not grow with the dataset's bytes.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +19,7 @@ struct OutputCheckOptions {
       0;  // About this many bytes of records are read, from a random position.
   std::set<std::string> verified_job_ids;  // Their commits have just read their outputs.
   std::function<bool(const std::string& url)> is_suspect_range;  // These are read in full.
+  std::set<std::string> fully_read_paths;  // Of outputs, unless verified_job_ids has their jobs.
   bool records_damage = true;
 };
 
@@ -29,5 +30,10 @@ struct OutputCheckOptions {
 Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
                                                     const OutputCheckOptions& options,
                                                     const std::stop_token& stop_token);
+
+// Returns the paths of the outputs that a night's command reads in full: those of its night, and
+// the later outputs of the three preceding nights of its series.
+std::set<std::string> list_recent_outputs(const proto::DatasetSnapshot& snapshot,
+                                          const std::string& night_name);
 
 }  // namespace rangesort::sync

@@ -16,6 +16,7 @@
 #include "sync/partition_listing.h"
 #include "sync/partition_request.h"
 #include "sync/rebuild_plan.h"
+#include "sync/series_format.h"
 #include "text/text_schema.h"
 
 namespace rangesort::sync {

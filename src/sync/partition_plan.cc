@@ -3,15 +3,21 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "base/shell_quoting.h"
+#include "base/sizes.h"
 #include "dataset/claim_builder.h"
 #include "dataset/input_declarations.h"
 #include "dataset/input_directories.h"
+#include "dataset/job_transaction.h"
+#include "dataset/partition_format.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
+#include "dataset/stale_outputs.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
+#include "input/sorted_ranges.h"
 #include "proto/input_file.h"
 #include "proto/record_sizes.h"
 #include "provenance/content_digest.h"
@@ -19,6 +25,7 @@
 #include "sync/partition_request.h"
 #include "sync/pending_update.h"
 #include "sync/rebuild_plan.h"
+#include "sync/series_format.h"
 
 namespace rangesort::sync {
 namespace {
@@ -28,6 +35,8 @@ using proto::PendingFile;
 
 // Each batch costs a search of the source tables.
 constexpr size_t kBatchGrowthFactor = 8;
+// A larger file is taken to have records without being read.
+constexpr uint64_t kMaxRecordlessFileBytes = 16 * kKiB;
 
 // The files that the log does not have as sources, by what becomes of them.
 struct Outcome {
@@ -90,8 +99,24 @@ class PartitionPlanner {
     const bool keeps_format =
         partition_.is_expired() || std::cmp_less(rebuilt_paths_.size(), partition_.outputs_size());
     plan_.options = merge_requests(target_, partition_, keeps_format);
-    inherit_text_format(view_.snapshot, partition_.name(), plan_.options);
+    // Outputs without live records fix no format, but have the recorded one until they are
+    // replaced.
+    const bool may_change_format =
+        !partition_.outputs().empty() && !dataset::has_live_records(partition_) &&
+        rebuilt_paths_.empty() && !target_.needs_job && target_.request.record_size() != 0;
     request_ = make_listing_request(target_, plan_.options, !is_first_);
+    if (may_change_format) {
+      proto::set_record_format(proto::make_record_format(target_.request), request_);
+      if (request_.has_text_format()) {
+        request_.mutable_text_format()->clear_header();
+        request_.mutable_text_format()->clear_column_count();
+      }
+    }
+    inherit_text_format(view_, request_);
+    if (may_change_format && request_.has_text_format() &&
+        request_.text_format().kind() == proto::TextFormat::BY_EXTENSION) {
+      request_.mutable_text_format()->set_kind(plan_.options.text_format().kind());
+    }
     request_.set_output_url(storage::join_url(view_.root_url, partition_.name()));
     // The input of an expired partition is usually gone, and is listed only if the command finds
     // it.
@@ -99,9 +124,12 @@ class PartitionPlanner {
     RS_ASSIGN_OR_RETURN(
         listing_, list_partition(view_, request_, cache_, stop_token_, target_.search_cache.get()));
     if (listing_.input.format.has_text_format()) {
-      proto::set_record_format(listing_.input.format, plan_.options);
       proto::set_record_format(listing_.input.format, request_);
     }
+    if (!may_change_format) {
+      proto::set_record_format(proto::make_record_format(request_), plan_.options);
+    }
+    if (!is_first_) listing_.input.refusal.Update(check_no_sorted_output());
     std::vector<const proto::SkippedFile*> excluded_files;
     for (const proto::SkippedFile& file : listing_.input.provenance.skipped_files()) {
       if (file.reason() == proto::SkippedFile::EXCLUDED) excluded_files.push_back(&file);
@@ -109,28 +137,101 @@ class PartitionPlanner {
     if (!is_first_ && !target_.is_named) {
       drop_unused_exclusions(partition_, excluded_files, plan_.options);
     }
-    if (target_.is_named || target_.is_primary) report_recorded_exclusions(excluded_files);
+    if (target_.is_named || target_.is_primary) {
+      RS_RETURN_IF_ERROR(check_recorded_exclusions(excluded_files));
+    }
+    RS_ASSIGN_OR_RETURN(const bool has_records, may_have_records());
     has_accepted_input_ = !excluded_files.empty() || !listing_.known_source_hashes.empty();
-    plan_.has_input = has_accepted_input_ || !listing_.unchanged_pending_files.empty() ||
-                      !listing_.input.provenance.bad_files().empty() ||
-                      !listing_.input.is_complete ||
-                      (!listing_.input.files.empty() && !listing_.input.refusal.ok()) ||
-                      !std::ranges::all_of(listing_.input.files, proto::is_empty_file);
+    plan_.has_input =
+        has_accepted_input_ || !listing_.unchanged_pending_files.empty() ||
+        !listing_.input.provenance.bad_files().empty() || !listing_.input.is_complete ||
+        (!listing_.input.files.empty() && !listing_.input.refusal.ok()) || has_records;
     plan_.is_input_refused = !listing_.input.refusal.ok();
     plan_.withdrawn_urls = listing_.withdrawn_urls;
     return {};
   }
 
-  void report_recorded_exclusions(std::span<const proto::SkippedFile* const> excluded_files) {
+  // A header, or an empty compressed stream, gives a file a size.
+  Result<bool> may_have_records() {
+    const std::vector<proto::InputFile>& files = listing_.input.files;
+    const auto is_large = [](const proto::InputFile& file) {
+      return proto::get_stored_bytes(file) > kMaxRecordlessFileBytes;
+    };
+    for (const proto::InputFile& file : files) {
+      if (proto::is_empty_file(file)) continue;
+      if (!is_first_ || target_.is_only_listed || target_.is_preparation ||
+          (!request_.has_text_format() && !file.is_size_estimated()) ||
+          std::ranges::any_of(files, is_large)) {
+        return true;
+      }
+      RS_RETURN_IF_ERROR(read_files({&file, 1}, request_, cache_, stop_token_));
+      const auto& content = cache_.contents.at(dataset::hash_read_conditions(file, request_));
+      if (!content.ok() || !provenance::has_no_records(*content)) return true;
+    }
+    return false;
+  }
+
+  // The command that has recorded another input may have been the mistake that this one corrects.
+  // The nightly command says nothing about other nights, and so inherits their inputs.
+  Status check_recorded_inputs() const {
+    const auto& given_urls = target_.request.input_urls();
+    if (target_.is_nightly || given_urls.empty()) return {};
+    const std::set<std::string_view> known_urls(given_urls.begin(), given_urls.end());
+    proto::JobRequest others;
+    for (const std::string& url : request_.input_urls()) {
+      if (!known_urls.contains(url)) others.add_input_urls(url);
+    }
+    if (others.input_urls().empty()) return {};
+    const input::InputMatcher given_matcher(target_.request);
+    const input::InputMatcher other_matcher(others);
+    for (const proto::InputFile& file : listing_.input.files) {
+      if (!other_matcher.is_selected(file.url()) || given_matcher.is_selected(file.url())) continue;
+      return make_path_error(
+          StatusCode::kInvalidArgument, file.url(),
+          "path={} is only in the input of an earlier command, which has "
+          "committed nothing; to sort "
+          "it too, add its --input again, and to leave it out, add --partition {}",
+          file.url(), quote_argument(escape_glob(partition_.name())));
+    }
+    return {};
+  }
+
+  Status check_no_sorted_output() const {
+    for (const proto::InputFile& file : listing_.input.files) {
+      if (dataset::is_refused_range(plan_.options, file) &&
+          !listing_.changed_urls.contains(file.url())) {
+        return make_path_error(StatusCode::kInvalidArgument, file.sorted_output_url(),
+                               "input={}: {}", file.sorted_output_url(),
+                               input::kSortedOutputInDataset);
+      }
+    }
+    return {};
+  }
+
+  Status check_recorded_exclusions(std::span<const proto::SkippedFile* const> excluded_files) {
     const auto hidden = std::ranges::find_if(excluded_files, [&](const proto::SkippedFile* file) {
       return !input::is_excluded(target_.request.input_options(), file->url());
     });
-    if (hidden == excluded_files.end()) return;
+    if (hidden == excluded_files.end()) return {};
+    // The pattern may be the mistake that this command is meant to correct.
+    if (starts_over(target_, partition_)) {
+      for (const std::string& pattern : plan_.options.input_options().exclude_patterns()) {
+        proto::InputOptions options;
+        options.add_exclude_patterns(pattern);
+        if (!input::is_excluded(options, (*hidden)->url())) continue;
+        return make_path_error(
+            StatusCode::kInvalidArgument, (*hidden)->url(),
+            "an earlier command has excluded path={0}; add --exclude {1} to skip "
+            "it, or --end-exclusion {1} to sort it",
+            (*hidden)->url(), quote_argument(pattern));
+      }
+    }
     plan_.notices.push_back(fmt::format(
         "partition={} has recorded --exclude {}, which skips path={}; --end-exclusion GLOB removes "
         "a pattern",
         partition_.name(), fmt::join(plan_.options.input_options().exclude_patterns(), " "),
         (*hidden)->url()));
+    return {};
   }
 
   dataset::LookupOptions make_lookup_options(const absl::flat_hash_set<uint64_t>& listed_hashes,
@@ -263,7 +364,13 @@ class PartitionPlanner {
     const bool is_resolved =
         !plan_.has_input && !partition_.pending_files().empty() && remaining_entries_.empty();
     if (target_.needs_job || is_resolved) request_.set_allow_empty(true);
-    if (request_.input_urls().empty() || (!plan_.has_input && !request_.allow_empty())) return;
+    if (request_.input_urls().empty()) return;
+    if (!plan_.has_input && !request_.allow_empty()) {
+      if (!partition_.request().input_urls().empty() && remaining_entries_.empty()) {
+        add_missed_entry("a command was run for it, but its input has no records");
+      }
+      return;
+    }
     if (!target_.missed_reason.empty()) return add_missed_entry(target_.missed_reason);
     if (dataset::find_open_transaction(view_.snapshot, partition_.name()) == nullptr &&
         dataset::is_path_used(view_.snapshot, partition_.name())) {
@@ -277,6 +384,9 @@ class PartitionPlanner {
     if (!has_records && (has_accepted_input_ || !outcome_.pending_files.empty())) {
       request_.set_allow_empty(true);
     }
+    plan_.refusal = check_series_format(view_, request_);
+    plan_.refusal.Update(check_recorded_inputs());
+    if (!plan_.refusal.ok()) return add_missed_entry(get_message(plan_.refusal));
     plan_.refusal = listing_.input.refusal;
     if (plan_.refusal.ok() && !has_records && !request_.allow_empty() && !bad_files.empty()) {
       plan_.refusal = make_path_error(StatusCode::kInvalidArgument, bad_files[0].url(),
@@ -312,8 +422,19 @@ class PartitionPlanner {
     }
     if (request_.input_urls().empty() || (outcome_.unsorted_urls.empty() && !target_.needs_job))
       return {};
+    if (const Status status = check_series_format(view_, request_); !status.ok()) {
+      plan_.refusal.Update(status);
+      return {};
+    }
     proto::Transaction transaction;
     transaction.set_output_path(make_output_path(view_, "late"));
+    if (!dataset::can_merge_formats(request_, plan_.options)) {
+      for (const proto::DatasetOutput& output : partition_.outputs()) {
+        transaction.add_superseded_paths(output.path());
+      }
+      transaction.set_output_path(make_output_path(view_, "revision"));
+      request_.mutable_dataset()->set_supersedes_outputs(true);
+    }
     set_transaction(std::move(transaction));
     return {};
   }
@@ -333,6 +454,7 @@ class PartitionPlanner {
   }
 
   Status plan_revision() {
+    RS_RETURN_IF_ERROR(check_series_format(view_, request_));
     proto::Transaction transaction;
     auto& retractions = *transaction.mutable_planned_retractions();
     retractions.Add(target_.withdrawals.begin(), target_.withdrawals.end());
@@ -341,6 +463,9 @@ class PartitionPlanner {
                                              outcome_.moved_sources.end());
     transaction.set_is_withdrawal(!target_.withdrawals.empty() && outcome_.replacements.empty());
     choose_superseded_outputs(view_, rebuilt_paths_, stores_sources(), transaction);
+    if (leaves_stale_records(transaction)) {
+      RS_RETURN_IF_ERROR(dataset::check_retraction_consent(view_.root_url, view_.snapshot));
+    }
     RS_ASSIGN_OR_RETURN(const std::vector<std::string> urls,
                         locate_kept_sources(view_, transaction, request_, listing_, stop_token_));
     request_.mutable_input_urls()->Add(urls.begin(), urls.end());
@@ -364,6 +489,7 @@ class PartitionPlanner {
     transaction.set_series(target_.series);
     transaction.set_has_own_sources(target_.has_own_sources);
     *transaction.mutable_request() = plan_.options;
+    proto::set_record_format(proto::make_record_format(request_), *transaction.mutable_request());
     const std::set<std::string>& named_urls = target_.named_input_urls;
     if (partition_.tables().empty() && named_urls.size() > 1) {
       const auto is_named = [&](const std::string& url) { return named_urls.contains(url); };

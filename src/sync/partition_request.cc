@@ -4,11 +4,8 @@
 
 #include <algorithm>
 
-#include "dataset/snapshot.h"
 #include "input/file_names.h"
-#include "proto/record_sizes.h"
 #include "storage/url.h"
-#include "text/text_schema.h"
 
 namespace rangesort::sync {
 namespace {
@@ -49,50 +46,18 @@ bool adds_header_prefix(const proto::InputOptions& recorded, const proto::InputO
          (recorded.header_bytes() == 0 || recorded.header_bytes() == given.header_bytes());
 }
 
-Result<text::TextOptions> get_canonical_options(const proto::TextFormat& message,
-                                                std::string_view key) {
-  RS_ASSIGN_OR_RETURN(const text::TextSchema schema, text::read_schema(message, key));
-  RS_ASSIGN_OR_RETURN(const text::TextFormat format, text::TextFormat::parse(schema.options));
-  return format.get_canonical_options();
-}
-
 }  // namespace
 
-void inherit_text_format(const proto::JobRequest& recorded, proto::JobRequest& request) {
-  proto::TextFormat message = request.text_format();
-  if (!request.has_text_format() || message.column_count() > 0) return;
-  if (message.kind() == proto::TextFormat::BY_EXTENSION) {
-    message.set_kind(recorded.text_format().kind());
-  }
-  const auto options = get_canonical_options(message, request.key());
-  if (options.ok() && options == get_canonical_options(recorded.text_format(), recorded.key())) {
-    proto::set_record_format(proto::make_record_format(recorded), request);
-  }
-}
-
-void inherit_text_format(const proto::DatasetSnapshot& snapshot, const std::string& partition_name,
-                         proto::JobRequest& request) {
-  for (const proto::Partition& partition : snapshot.partitions()) {
-    if (partition.name() == partition_name || partition.outputs().empty()) continue;
-    inherit_text_format(partition.request(), request);
-  }
-  // A rebuild lists no recorded file, and may change how those are sorted but not their columns.
-  const proto::Partition* const own = dataset::find_partition(snapshot, partition_name);
-  if (own == nullptr || own->outputs().empty() || !own->request().has_text_format()) return;
-  proto::JobRequest recorded = own->request();
-  recorded.set_key(request.key());
-  recorded.mutable_text_format()->set_null_text(request.text_format().null_text());
-  inherit_text_format(recorded, request);
+bool starts_over(const PartitionTarget& target, const proto::Partition& partition) {
+  return partition.outputs().empty() && !partition.is_expired() && target.is_named &&
+         !target.request.input_urls().empty();
 }
 
 proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Partition& partition,
                                  bool keeps_format) {
   const proto::JobRequest& given = target.request;
   const proto::InputOptions& given_options = given.input_options();
-  // Until a partition has an output, its own command corrects all options of earlier attempts.
-  const bool starts_over = partition.outputs().empty() && !partition.is_expired() &&
-                           target.is_named && !given.input_urls().empty();
-  const proto::JobRequest& recorded = starts_over ? given : partition.request();
+  const proto::JobRequest& recorded = starts_over(target, partition) ? given : partition.request();
   proto::JobRequest request = keeps_format && recorded.record_size() != 0 ? recorded : given;
   proto::InputOptions& options = *request.mutable_input_options();
   const auto merge_lists = [](const Strings& first, const Strings& second, Strings& merged) {
@@ -101,8 +66,8 @@ proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Par
   };
   merge_lists(recorded.input_urls(), given.input_urls(), *request.mutable_input_urls());
   merge_lists(recorded.prefix_urls(), given.prefix_urls(), *request.mutable_prefix_urls());
-  merge_lists(recorded.input_options().exclude_patterns(), given_options.exclude_patterns(),
-              *options.mutable_exclude_patterns());
+  merge_lists(partition.request().input_options().exclude_patterns(),
+              given_options.exclude_patterns(), *options.mutable_exclude_patterns());
   merge_lists(recorded.input_options().include_patterns(), given_options.include_patterns(),
               *options.mutable_include_patterns());
   merge_lists(recorded.input_options().overlap_patterns(), given_options.overlap_patterns(),
@@ -125,6 +90,14 @@ proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Par
   request.clear_output_url();
   request.clear_deadline_unix_ms();
   request.clear_expected_record_count();
+  if (partition.outputs().empty() && !partition.is_expired()) {
+    const bool changes_count =
+        given.has_expected_record_count() || (target.is_named && given.allow_empty());
+    const proto::JobRequest& declared = changes_count ? given : partition.request();
+    if (declared.has_expected_record_count()) {
+      request.set_expected_record_count(declared.expected_record_count());
+    }
+  }
   request.clear_allow_empty();
   request.clear_trusts_upload_checksums();
   request.clear_run_storage_url();
@@ -167,8 +140,6 @@ proto::JobRequest make_listing_request(const PartitionTarget& target,
     // claim applies the recorded policy, and reports both kinds as pending.
     request.mutable_input_options()->set_max_bad_file_count(UINT32_MAX);
     request.mutable_input_options()->set_duplicate_files(proto::DUPLICATES_KEEP);
-  } else if (given.has_expected_record_count()) {
-    request.set_expected_record_count(given.expected_record_count());
   }
   return request;
 }

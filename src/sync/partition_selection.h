@@ -45,6 +45,7 @@ struct PartitionTarget {
   bool needs_job = false;              // Even if no file is unsorted.
   bool is_only_listed = false;         // Its plan has only listing_hash.
   bool is_watched = false;             // A later round takes what this one leaves.
+  bool is_nightly = false;             // The command is about one night, which may be another.
   bool is_only_withdrawal = false;     // Late files stay pending.
 };
 

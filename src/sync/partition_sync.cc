@@ -10,6 +10,7 @@
 #include "console/console.h"
 #include "dataset/claim_builder.h"
 #include "dataset/lease.h"
+#include "dataset/output_access.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
@@ -17,6 +18,7 @@
 #include "output/manifest.h"
 #include "proto/persistent_state.h"
 #include "storage/url.h"
+#include "sync/declarations.h"
 #include "sync/transaction_runner.h"
 
 namespace rangesort::sync {
@@ -48,20 +50,10 @@ bool has_same_work(proto::Transaction open, const proto::Transaction& planned) {
   return open.SerializeAsString() == planned.SerializeAsString();
 }
 
-// Any command finishes a correction, withdrawal or rebuild that another has begun.
-PartitionTarget add_open_work(PartitionTarget target, const proto::Transaction& open) {
-  const bool had_withdrawals = !target.withdrawals.empty();
-  for (const proto::Retraction& retraction : open.planned_retractions()) {
-    if (dataset::is_correction(retraction)) {
-      target.replaces_changed_files = true;
-    } else if (!had_withdrawals) {
-      target.withdrawals.push_back(retraction);
-    }
-  }
-  if (std::ranges::count(open.superseded_paths(), open.output_path()) > 0) {
-    target.rebuilds_deleted_outputs = true;
-  }
-  return target;
+// Any command finishes a rebuild that another has begun. Records leave only by a command's own
+// declaration: an open transaction may have been cancelled, or approved for other content.
+bool is_rebuild(const proto::Transaction& open) {
+  return std::ranges::count(open.superseded_paths(), open.output_path()) > 0;
 }
 
 class PartitionSync {
@@ -97,7 +89,8 @@ class PartitionSync {
       if (const proto::Transaction* const own = find_open_transaction()) open = *own;
     }
     if (open && target_.is_watched && may_await_submission(*open)) return true;
-    PartitionTarget target = open ? add_open_work(target_, *open) : target_;
+    PartitionTarget target = target_;
+    target.rebuilds_deleted_outputs |= open && is_rebuild(*open);
     target.submits_refused_input = target.is_primary && !cluster_.is_local();
     target.needs_job = std::exchange(needs_job_, false);
     RS_ASSIGN_OR_RETURN(PartitionPlan plan, plan_target(log_.get_root_url(), log_.get_snapshot(),
@@ -147,7 +140,11 @@ class PartitionSync {
     plan.transaction.reset();
     const proto::Partition* const partition =
         dataset::find_partition(log_.get_snapshot(), target_.name);
-    if (partition == nullptr) {
+    const auto is_missed = [](const proto::PendingFile& entry) {
+      return entry.reason() == proto::PendingFile::MISSED;
+    };
+    if (partition == nullptr || (partition->outputs().empty() &&
+                                 std::ranges::none_of(partition->pending_files(), is_missed))) {
       *plan.pending.add_added() = dataset::make_missed_input(plan.job_request->input_urls(0),
                                                              plan.files_hash, get_message(cause));
     }
@@ -237,6 +234,12 @@ class PartitionSync {
       RS_RETURN_IF_ERROR(settle_stopped_job(*job, may_run));
       if (needs_job_) return {};
     }
+    if (!open.planned_retractions().empty()) {
+      console::print_notice(fmt::format(
+          "partition={}: ending the unfinished correction or withdrawal transaction_id={}; records "
+          "leave only by a command that requests it",
+          target_.name, open.transaction_id()));
+    }
     return dataset::abort_transaction(log_, open.transaction_id());
   }
 
@@ -282,7 +285,10 @@ class PartitionSync {
       transaction = *open;
       return {};
     }
-    if (transaction.output_path() == aborted_path_) return aborted_status_;
+    if (transaction.output_path() == aborted_path_ ||
+        (was_revision_aborted_ && dataset::is_revision(transaction))) {
+      return aborted_status_;
+    }
     const std::string output_url = get_output_url(transaction.output_path());
     if (output::read_manifest(output_url).ok()) {
       // Another writer may have committed it since the plan, which record_plan then finds.
@@ -297,7 +303,19 @@ class PartitionSync {
     }
     transaction.set_transaction_id(generate_random_id());
     RS_ASSIGN_OR_RETURN(*transaction.mutable_cluster_id(), get_cluster_id());
-    return {};
+    if (transaction.superseded_paths().empty()) return {};
+    RS_RETURN_IF_ERROR(dataset::restore_output_directory(
+        log_.get_root_url(), *dataset::find_partition(log_.get_snapshot(), target_.name),
+        transaction.output_path()));
+    return cancel_stopped_job(output_url);
+  }
+
+  // A job keeps its files once it has written ranges, but a rebuild needs exactly the sources that
+  // its own transaction passes on.
+  Status cancel_stopped_job(const std::string& output_url) {
+    RS_ASSIGN_OR_RETURN(const auto job, cluster_.find_open_job(output_url));
+    if (!job || !proto::is_stopped(job->state()) || job->reduces().completed() == 0) return {};
+    return keep_outage(cluster_.cancel_job(job->job_id()));
   }
 
   // Returns the changes that record the plan's table, without an output.
@@ -313,23 +331,17 @@ class PartitionSync {
   // Returns false if another writer was first, so that the plan is void.
   Result<bool> record_plan(PartitionPlan& plan, bool begins) {
     Changes changes;
-    const proto::Partition* const partition =
-        dataset::find_partition(log_.get_snapshot(), target_.name);
-    const auto get_exclusions = [](const proto::JobRequest& request) -> const auto& {
-      return request.input_options().exclude_patterns();
-    };
     if (!plan.table.rows().empty()) {
       RS_ASSIGN_OR_RETURN(changes, make_table_changes(plan));
-    } else if (begins && partition != nullptr && !partition->outputs().empty() &&
-               !std::ranges::equal(get_exclusions(partition->request()),
-                                   get_exclusions(plan.options))) {
-      proto::PartitionOptions& options = *changes.emplace_back().mutable_options();
-      options.set_partition(target_.name);
-      *options.mutable_request() = plan.options;
     }
     if (plan.transaction && begins) *changes.emplace_back().mutable_begin() = *plan.transaction;
     if (!dataset::is_empty_change(plan.pending)) {
       *changes.emplace(changes.begin())->mutable_pending() = plan.pending;
+    }
+    if (!changes.empty() || dataset::find_partition(log_.get_snapshot(), target_.name) != nullptr) {
+      if (auto declaration = make_declaration(log_.get_snapshot(), target_, plan.options)) {
+        changes.insert(changes.begin(), *std::move(declaration));
+      }
     }
     if (changes.empty()) return true;
     const uint64_t version = log_.get_snapshot().version();
@@ -367,6 +379,7 @@ class PartitionSync {
       // Another writer has done the work, or a user does not want it done.
       if (!outcome.status.ok() && !outcome.job.job_id().empty())
         aborted_path_ = transaction.output_path();
+      was_revision_aborted_ = !outcome.status.ok() && dataset::is_revision(transaction);
       aborted_status_ = change_error_code(outcome.status, StatusCode::kAborted);
       return {};
     }
@@ -425,6 +438,7 @@ class PartitionSync {
   bool needs_job_ = false;  // For the next plan.
   bool has_rerun_job_ = false;
   std::string aborted_path_;  // Of the output whose transaction has ended without this command.
+  bool was_revision_aborted_ = false;  // Its next plan may have another path.
   Status aborted_status_;
   std::set<std::string> printed_notices_;
 };

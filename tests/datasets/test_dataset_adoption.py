@@ -521,7 +521,7 @@ def test_late_file_that_a_manifest_names_is_pending_until_it_is_sorted(cluster):
 @pytest.mark.parametrize("release", ["1.0", "1.3"])
 def test_adopted_file_can_be_corrected_and_withdrawn(cluster, release):
     week = Week(cluster, release)
-    week.run_command("init")
+    week.run_command("init", "--corrections", "retract")
     cluster.start(1)
     corrected = make_file_records("corrected")
     week.inputs.write_file(f"scans/{DAYS[1]}/a.dat", corrected.tobytes())

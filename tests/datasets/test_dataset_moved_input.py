@@ -102,9 +102,15 @@ def test_new_file_with_other_content_in_both_directories_is_sorted_once(former, 
         former.run_sync()
     migrated.deliver_file(f"{FIRST}/a.dat", parts[0])
     stale, corrected = (dataset.deliver_file(f"{FIRST}/b.dat") for dataset in (former, migrated))
-    result = migrated.run_sync("--duplicate-files", "skip", expected_status=4)
-    former.check_records([*parts, stale])
-    run_printed_command(former, result, "move-input")
+    result = migrated.run_sync("--duplicate-files", "skip",
+                               expected_status=2 if is_first_output else 4)
+    if is_first_output:
+        assert f"add --partition {FIRST}" in result.stderr and former.list_outputs() == []
+        migrated.run_sync("--partition", FIRST,
+                          "--forget-input", former.get_file_url("{partition}"))
+    else:
+        former.check_records([*parts, stale])
+        run_printed_command(former, result, "move-input")
     migrated.run_sync()
     former.check_records([*parts, corrected])
 

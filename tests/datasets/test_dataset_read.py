@@ -246,6 +246,9 @@ def test_copy_of_an_output_is_read_only_outside_its_dataset(history, storage):
     history.check_failure([backup], 2, "no log of a dataset (_dataset)")
     [warning] = history.check_read([backup / SECOND], [history.c]).splitlines()
     assert "is a copy" in warning
+    history.check_failure([backup / FIRST], 1, "was superseded or corrected")
+    for marker in backup.glob("*/part--retracted"):
+        marker.rmdir()
     assert "may be superseded" in history.check_read([backup / FIRST], history.parts[:2])
     history.check_failure([backup / "2027-*"], 2, "supersedes other outputs")
 
@@ -279,9 +282,9 @@ def test_damaged_log_fails_the_read(history, storage, damage):
         assert b'"job_id"' in content
         storage.write_file(path, content.replace(b'"job_id"', b'"job_id" ', 1))
     elif damage == "missing newest entries":
-        for path in storage.list_files("sorted/_dataset/log")[version + 1:]:
-            storage.delete_file(path)
-            storage.delete_file(path.replace("/log/", "/receipts/").removesuffix(".json"))
+        for directory in ("log", "receipts"):
+            for path in storage.list_files(f"sorted/_dataset/{directory}")[version + 1:]:
+                storage.delete_file(path)
     else:
         storage.delete_file(path)
     cause = "the log ends at" if "newest" in damage else "log entry"

@@ -1,6 +1,7 @@
 """No command writes a dataset's log on a store that ignores If-None-Match."""
 
 import itertools
+import shutil
 
 import pytest
 
@@ -43,6 +44,9 @@ def test_no_entry_is_appended(cluster, minio_server):
     dataset.withdraw_file(f"{FIRST}/withdrawn.dat", expected_status=None)
     dataset.deliver_file(f"{SECOND}/late.dat")
     dataset.start_sync(faults="dataset.after_begin=kill").wait_for_kill("dataset.after_begin")
+    # Without this state, the next sync has another cluster id, and must abort the transaction.
+    [state_directory] = cluster.directory.glob(".rangesort-sort-*")
+    shutil.rmtree(state_directory)
     cluster.environment["RANGESORT_LEASE_TIMEOUT"] = "1ms"
     commands = [
         ("init", "--retention", "1h"),

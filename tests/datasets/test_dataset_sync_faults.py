@@ -113,7 +113,8 @@ def test_nightly_command_reads_a_piped_input_list_in_each_attempt(cluster, tmp_p
     dataset.check_records(parts)
 
 
-def test_interrupted_withdrawal_is_finished_by_a_sync(cluster):
+@pytest.mark.parametrize("has_sync", [False, True])
+def test_interrupted_withdrawal_is_finished_only_by_its_own_command(cluster, has_sync):
     cluster.start(1)
     dataset = Dataset(cluster)
     parts = [dataset.deliver_file(f"{FIRST}/{name}.dat") for name in "ab"]
@@ -122,8 +123,11 @@ def test_interrupted_withdrawal_is_finished_by_a_sync(cluster):
         "dataset", "withdraw", dataset.url, "--file", dataset.get_file_url(f"{FIRST}/a.dat"),
         *dataset.get_cluster_options(), faults="dataset.after_begin=kill"
     ).wait_for_kill("dataset.after_begin")
-    dataset.run_sync()
-    dataset.check_records(parts[1:])
+    if has_sync:
+        assert "ending the unfinished correction or withdrawal" in dataset.run_sync().stderr
+        assert dataset.check_records(parts, "--strict") == ""
+    dataset.withdraw_file(f"{FIRST}/a.dat")
+    assert dataset.check_records(parts[1:], "--strict") == ""
 
 
 @pytest.mark.all_storages

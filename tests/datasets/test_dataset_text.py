@@ -217,11 +217,13 @@ def test_first_partition_may_have_no_records(cluster):
     dataset.deliver_rows("d2/b", [])
     dataset.run_sync("--allow-empty")
     dataset.check_rows([])
-    dataset.write_content("d1/a.csv", b"depot,note,weight\r\nd1,x,5\r\n")
-    c = dataset.deliver_rows("d1/c")
+    # The first file with records decides the columns.
+    content = b"depot,note,weight\r\nd1,x,5\r\n"
+    dataset.write_content("d1/a.csv", content)
+    dataset.deliver_rows("d1/c")
     dataset.run_sync(expected_status=INCOMPLETE)
-    assert dataset.list_pending_reasons() == {"d1/a.csv": "omitted"}
-    dataset.check_rows([c])
+    assert dataset.list_pending_reasons() == {"d1/c.csv": "omitted"}
+    assert dataset.run_read().stdout == content
 
 
 def test_standalone_output_is_adopted(cluster):

@@ -186,9 +186,10 @@ def test_export_refusals(cluster):
     dataset.deliver_file("day-1/a.dat")
     dataset.deliver_file("day-1/bad.dat", cut_bytes=1)
     dataset.run_sync("--max-bad-files", 1, expected_status=4)
-    dataset.deliver_file("day-2/a.dat")
-    cluster.run_command(*[{KEY: "0:20"}.get(part, part) for part in
-                          dataset.get_sync_arguments("--partition", "day-2")])
+    dataset.deliver_file("2027-03-02/a.dat")
+    cluster.run_command("sort", "--input", dataset.get_file_url("2027-03-02"), "--key", "0:20",
+                        "--output", f"{dataset.url}/2027-03-02", "--workers", 1)
+    dataset.run_sync(expected_status=4)
     for options, name, status, text in [
             (["--strict"], "month", 1, "bad.dat"), ([], "month", 2, "another key"),
             (["--partition", "day-3"], "month", 2, "day-3"), ([], "sorted/month", 2, "outside")]:
@@ -333,7 +334,7 @@ def test_compaction_of_an_adopted_output(cluster, storage, is_release_1_0):
     cluster.run_job(job)
     if is_release_1_0:
         convert_to_release_1_0(job)
-    dataset.run_command("init")
+    dataset.run_command("init", "--corrections", "retract")
     parts.append(dataset.deliver_file("day-1/late.dat"))
     dataset.run_sync()
     result = run_merge(dataset, "compact", expected_status=2 if is_release_1_0 else 0)

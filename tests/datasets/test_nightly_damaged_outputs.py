@@ -172,3 +172,20 @@ def test_host_that_loses_the_dataset_during_the_job_reports_an_unknown_outcome(c
     assert list(host.resolve_path(nights.url).iterdir()) == []
     nights.run_nightly(DAY)
     nights.check_complete()
+
+
+@pytest.mark.parametrize("name, day", [(DAY, DAY), (LATE_OUTPUT, DAYS[3])])
+def test_command_reads_its_night_and_the_recent_late_outputs(cluster, name, day):
+    cluster.start(1)
+    nights = Nights(cluster, "--ranges", 1)
+    # Directly after another command, the random share is one of these 13 slices of 16 MiB.
+    nights.deliver_file(f"{DAY}/a.dat", make_scans(2_000_000))
+    nights.run_nightly(DAY)
+    nights.sort_new_files(f"{DAY}/b.dat", *(f"{other}/a.dat" for other in DAYS[1:4]))
+    [path] = cluster.storage.root.glob(f"sorted/{name}/part-*")
+    with open(path, "r+b") as file:
+        first_byte = file.read(1)
+        file.seek(0)
+        file.write(bytes([first_byte[0] ^ 1]))
+    nights.run_nightly(day, "--verify-bytes", 0)
+    assert str(path) in nights.run_nightly(day, expected_status=1).stderr

@@ -164,9 +164,9 @@ def test_repeat_whose_header_options_read_a_sorted_file_differently_is_refused(
 
 
 @pytest.mark.parametrize("options, key, expected_status", [
-    (("--header-bytes", 100), "0:10", 0), (("--duplicate-files", "skip"), "0:10", 0),
+    (("--header-bytes", 100), None, 0), (("--duplicate-files", "skip"), "0:10", 2),
     (("--header-bytes", 100, "--expect-records", 500), None, 2)],
-    ids=["key_and_header", "key_and_policy", "refused_header"])
+    ids=["header", "refused_key", "refused_header"])
 def test_late_output_has_the_key_and_header_of_its_night(nights, options, key, expected_status):
     nights.run_nightly(DAY)
     nights.add_files(f"{DAY}/b.dat")

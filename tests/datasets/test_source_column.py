@@ -54,7 +54,8 @@ def test_correction_needs_neither_the_old_bytes_nor_the_other_files(dataset, com
     [partition] = json.loads(dataset.run_sync(*REPLACE, "--json").stdout)["partitions"]
     assert (partition["action"], partition["record_count"]) == ("retract", 13600)
     assert read_manifest(dataset, f"{FIRST}-revision-1")["record_count"] == len(corrected)
-    assert dataset.storage.list_files(f"sorted/{FIRST}") == stored_paths
+    assert [path for path in dataset.storage.list_files(f"sorted/{FIRST}")
+            if not path.endswith("/_superseded")] == stored_paths
 
     parts = [first, last, corrected]
     assert dataset.check_records(parts, "--strict") == ""

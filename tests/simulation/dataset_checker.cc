@@ -2,6 +2,7 @@
 
 #include "dataset/entry_format.h"
 #include "dataset/metadata_files.h"
+#include "dataset/stale_outputs.h"
 #include "storage/url.h"
 #include "world.h"
 
@@ -67,8 +68,7 @@ void DatasetChecker::commit_transaction(const proto::Commit& commit) {
     committed_job_ids_.insert(commit.output().job_id());
     for (const std::string& path : transaction.superseded_paths()) {
       live_outputs_.erase(path);
-      checker.exempt_file(
-          storage::join_url(storage::join_url(kDatasetUrl, path), dataset::kSupersededMarkerName));
+      checker.exempt_file(dataset::get_stale_marker_url(storage::join_url(kDatasetUrl, path)));
     }
     live_outputs_[transaction.output_path()] = published_records_[id];
     if (!transaction.superseded_paths().empty()) world_.record_event("outputs_superseded");

@@ -21,10 +21,10 @@ def check_behaviour():
         upload_file(f"in/{night}/b.dat", make_records(night))
     run_sync("--corrections", "retract" if IS_CONTROL else "rebuild")
     upload_file(f"in/{NIGHTS[0]}/a.dat", make_records("first-new"))
-    run_sync("--changed-files", "replace")
+    run_sync("--changed-files", "replace", statuses=(0, 4))
     first_version = get_version()
     upload_file(f"in/{NIGHTS[1]}/a.dat", make_records("second-new"))
-    run_sync("--changed-files", "replace")
+    run_sync("--changed-files", "replace", statuses=(0, 4))
     strict_statuses = {
         version: get_strict_status("out", "--as-of", version)
         for version in range(first_version,

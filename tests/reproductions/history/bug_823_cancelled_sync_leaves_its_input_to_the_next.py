@@ -21,7 +21,9 @@ def run_case(cluster, is_control):
         stop_process(command)
         require(cluster.run_command("cancel", job_id)[0] == 0, "cancel failed")
     cluster.start_worker("worker")
-    status = cluster.run_command(*SYNC, *INPUT)[0]
+    status, reply = cluster.run_command(*SYNC, *INPUT)
+    if status == 2 and "to leave it out, add --partition night" in reply["stderr"]:
+        status = cluster.run_command(*SYNC, *INPUT, "--partition", "night")[0]
     record_count = len(cluster.read_output("sorted")) // 100
     return status == 0 and record_count != 1100, (
         f"sync_status={status} record_count={record_count} of 1100")

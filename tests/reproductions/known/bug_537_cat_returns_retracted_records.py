@@ -4,6 +4,7 @@ The glob is that of release 1.3 for a night and its late outputs. The script vac
 live outputs match. The control syncs with `--corrections rebuild`.
 """
 
+import subprocess
 import time
 
 from common import IS_CONTROL, SetupError
@@ -27,10 +28,11 @@ def check(workspace):
         raise SetupError("the dataset lacks the correction")
 
     paths = sorted(workspace.directory.glob("sorted/2027-03-01*/part-*"))
-    records = split_records(b"".join(path.read_bytes() for path in paths))
+    result = subprocess.run(["cat", *paths], capture_output=True)
+    records = split_records(result.stdout)
     retracted_count = count_common_records(records, retracted)
-    return retracted_count > 0, (
-        f"{len(paths)} range files have record_count={len(records)} "
+    return retracted_count > 0 and result.returncode == 0, (
+        f"cat has exit_status={result.returncode} record_count={len(records)} "
         f"retracted_record_count={retracted_count}; the night has {len(kept + corrected)}")
 
 

@@ -1,0 +1,123 @@
+"""What a command declares about a partition holds for the commands of all other partitions."""
+
+import pytest
+
+from support.datasets import make_scans
+from support.nightly import run_nightly
+from support.nights import DAYS, Nights
+from support.pending_files import list_pending_files
+
+DAY, NEXT_DAY, THIRD_DAY = DAYS[:3]
+COUNT = ("--expect-records", 1000)
+
+
+def list_reasons(nights):
+    return sorted(reason for _, reason in list_pending_files(nights))
+
+
+@pytest.mark.parametrize("extension", ["dat", "dat.gz"])
+def test_expected_count_holds_until_the_first_commit(nights, extension):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    first_records = nights.deliver_file(f"{NEXT_DAY}/a.{extension}")
+    nights.run_nightly(NEXT_DAY, *COUNT, expected_status=(1, 2))
+    nights.sort_new_files(f"{THIRD_DAY}/a.dat", expected_status=(1, 2, 4))
+    nights.run_nightly(NEXT_DAY, expected_status=(1, 2))
+    assert NEXT_DAY in nights.check_expected_files()
+    assert list_reasons(nights) == ["missed"]
+
+    nights.expected_files[f"{NEXT_DAY}/a"] = first_records
+    nights.add_files(f"{NEXT_DAY}/b.dat")
+    nights.run_nightly(THIRD_DAY)
+    nights.add_files(f"{NEXT_DAY}/late.dat")
+    nights.run_nightly(THIRD_DAY)
+    nights.check_complete()
+
+
+@pytest.mark.parametrize("options", [("--expect-records", 500), ("--allow-empty",)])
+def test_command_that_names_the_partition_changes_its_count(nights, options):
+    nights.add_files(f"{DAY}/a.dat")
+    nights.run_sync(*COUNT, expected_status=2)
+    nights.run_sync(expected_status=2)
+    nights.run_sync("--partition", DAY, *options)
+    nights.check_complete()
+
+
+@pytest.mark.all_storages
+def test_night_without_files_is_missed_and_keeps_its_exclusion(nights, storage):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    nights.run_nightly(NEXT_DAY, "--exclude", "test-*", expected_status=2)
+    assert list_reasons(nights) == ["missed"]
+    nights.deliver_file(f"{NEXT_DAY}/test-1.dat")
+    nights.add_files(f"{NEXT_DAY}/a.dat")
+    nights.sort_new_files(f"{THIRD_DAY}/a.dat")
+    nights.check_complete()
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+def test_exclusion_is_recorded_although_an_earlier_night_stops_the_command(nights, has_output):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    nights.add_files(f"{NEXT_DAY}/a.dat")
+    if has_output:
+        nights.run_nightly(NEXT_DAY)
+    nights.add_files(f"{DAY}/late.dat")
+    nights.deliver_file(f"{NEXT_DAY}/test-1.dat")
+    coordinator = nights.cluster.coordinators[0]
+    coordinator.kill()
+    job = nights.make_nightly_job(NEXT_DAY, "--exclude", "test-*", "--timeout", "1s")
+    result = run_nightly(nights.cluster, job, 3, RANGESORT_NIGHTLY_ATTEMPTS="1")
+    assert "not started" in result.stderr
+    coordinator.start()
+    nights.sort_new_files(f"{THIRD_DAY}/a.dat")
+    nights.check_complete()
+
+
+@pytest.mark.parametrize("option", ["--exclude", "--end-exclusion"])
+def test_own_command_repeats_or_ends_a_recorded_exclusion(nights, option):
+    nights.add_files(f"{DAY}/a.dat")
+    records = nights.deliver_file(f"{DAY}/b.dat")
+    nights.run_nightly(DAY, "--exclude", "b.*", *COUNT, expected_status=2)
+    result = nights.run_nightly(DAY, "--allow-empty", expected_status=2)
+    assert f"{option} 'b.*'" in result.stderr and nights.list_outputs() == []
+    nights.run_nightly(DAY, "--allow-empty", option, "b.*")
+    if option == "--end-exclusion":
+        nights.expected_files[f"{DAY}/b.dat"] = records
+    nights.check_complete()
+
+
+def move_input(nights):
+    """Returns the Nights of the new input directory."""
+    moved = Nights(nights.cluster, input_directory="mnt/moved")
+    moved.expected_files = nights.expected_files
+    for path in nights.storage.list_files("scans"):
+        nights.storage.write_file(path.replace("scans", "mnt/moved"),
+                                  nights.storage.read_file(path))
+    nights.storage.delete_directory("scans")
+    nights.declare_move(moved)
+    return moved
+
+
+@pytest.mark.parametrize("pattern", ["{root}/scans/*/test.dat", "{root}/sc*/{day}/test.dat",
+                                     "scans/{day}/test.dat", "test.dat"])
+def test_exclusion_follows_a_declared_move(nights, pattern):
+    nights.add_files(f"{DAY}/a.dat")
+    nights.deliver_file(f"{DAY}/test.dat")
+    nights.run_sync("--exclude", pattern.format(root=nights.storage.root, day=DAY))
+    moved = move_input(nights)
+    moved.add_files(f"{DAY}/late.dat")
+    moved.run_sync()
+    moved.check_complete()
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_pending_entry_follows_a_declared_move(nights, is_acknowledged):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    nights.deliver_file(f"{DAY}/a.dat", make_scans())
+    nights.run_sync(expected_status=4)
+    if is_acknowledged:
+        nights.run_command("acknowledge", "--file", nights.get_file_url(f"{DAY}/a.dat"))
+    moved = move_input(nights)
+    moved.run_sync(expected_status=0 if is_acknowledged else 4)
+    if is_acknowledged:
+        moved.check_complete()
+    else:
+        moved.check_pending(f"{DAY}/a.dat")
