@@ -1,14 +1,26 @@
 # Bug 626: continued merge keeps outdated warnings
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Warnings that a merge inherits
-
-Known issue: A continued merge does not inherit the files that its input has come to lack, and `read --strict` accepts it.
-
 Found in release 2.0 by the model tester "input".
+
+## Symptom
+
+A continued merge does not inherit the files that its input has come to lack, and `read --strict` accepts it.
+
+## Cause
+
+A job that kept its files also kept the provenance of its first listing.
+
+## Fix
+
+`can_keep_files` requires that the listing inherits the same lists and sources. Otherwise the job takes the listing, and keeps its ranges if the records are the same.
+
+## Cost
+
+None.
 
 ## Tests
 

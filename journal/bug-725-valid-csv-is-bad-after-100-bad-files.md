@@ -1,14 +1,26 @@
 # Bug 725: valid CSV is bad after 100 bad files
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Columns of a CSV job
-
-Known issue: If the first 100 CSV files are bad, the job has zero columns, and every valid file is bad too.
-
 Found in release 2.0 by the model tester "limits".
+
+## Symptom
+
+If the first 100 CSV files are bad, the job has zero columns, and every valid file is bad too.
+
+## Cause
+
+The search for columns stopped after 100 bad files, and the job had none.
+
+## Fix
+
+It continues to the last file, with 16 reads at a time.
+
+## Cost
+
+If all files are bad, the submission reads each header.
 
 ## Tests
 

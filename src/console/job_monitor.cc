@@ -46,6 +46,7 @@ Status JobMonitor::wait_for_end() {
     proto::ClientRequest request;
     request.mutable_wait()->set_job_id(job_.job_id());
     request.mutable_wait()->set_timeout_ms(kProgressIntervalMs);
+    if (submission_.has_submit()) request.mutable_wait()->set_submit_unix_ms(job_.submit_unix_ms());
     const bool had_ended = has_ended();
     status = update_job(request);
     // After a failed cleanup, the coordinator answers at once.
@@ -55,10 +56,13 @@ Status JobMonitor::wait_for_end() {
     if (absl::IsNotFound(status) && submission_.has_submit() && !has_ended()) {
       print_warning("the coordinator lost the job; submitting it again");
       status = update_job(submission_);
+    } else if (absl::IsFailedPrecondition(status) && !has_ended()) {
+      mismatch_ = status;
     }
   }
   display_.erase_bar();
-  if (needs_confirmation_ && mismatch_.ok() && job_.state() == proto::SUCCEEDED) {
+  if ((needs_confirmation_ || has_other_selection_) && mismatch_.ok() &&
+      job_.state() == proto::SUCCEEDED) {
     mismatch_ = update_job(submission_);
     if (mismatch_.ok()) return wait_for_end();
   }
@@ -107,6 +111,7 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
   const proto::JobStatus previous = std::exchange(job_, reply.jobs(0));
   if (request.has_submit()) {
     needs_confirmation_ = reply.needs_confirmation();
+    has_other_selection_ = reply.has_other_selection();
   } else if (submission_.has_submit()) {
     job_.set_output(previous.output());  // Where the submission found it, even if it was moved.
     // A preparation is meant to be continued by another command.

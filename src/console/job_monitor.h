@@ -50,8 +50,9 @@ class JobMonitor {
   client::CoordinatorClient& client_;
   proto::ClientRequest submission_;  // Empty after attach_to_job.
   proto::JobStatus job_;
-  bool needs_confirmation_ = false;  // See proto::ClientReply.
-  Status mismatch_;                  // Why the job's outcome is not that of submission_.
+  bool needs_confirmation_ = false;   // See proto::ClientReply.
+  bool has_other_selection_ = false;  // Likewise.
+  Status mismatch_;                   // Why the job's outcome is not that of submission_.
   ProgressDisplay display_;
   std::set<std::string> printed_messages_;
   bool has_shown_progress_ = false;

@@ -34,8 +34,7 @@ proto::ClientRequest make_probe_request(const scheduler::Submission& submission)
 Result<scheduler::Submission> inspect_continuation(const proto::JobRequest& request,
                                                    const proto::JobRecord& open_job,
                                                    const std::stop_token& stop_token) {
-  Result<scheduler::Submission> submission =
-      inspect_submission(request, stop_token, open_job.request());
+  Result<scheduler::Submission> submission = inspect_submission(request, stop_token, open_job);
   if (submission.ok() && submission->inputs.ok() && !submission->published_job) {
     RS_RETURN_IF_ERROR(input::check_uncovered_directories(open_job, request, *submission->inputs));
   }

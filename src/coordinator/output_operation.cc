@@ -11,6 +11,7 @@
 #include "base/runtime.h"
 #include "base/units.h"
 #include "coordinator/dataset_calls.h"
+#include "coordinator/submission.h"
 #include "dataset/job_input.h"
 #include "input/duplicate_files.h"
 #include "input/file_digest.h"
@@ -107,9 +108,7 @@ OutputResult list_input(const proto::JobRecord& job) {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
     RS_ASSIGN_OR_RETURN(
         input::InputListing listing,
-        input::inspect_inputs(job.request(), {.job = &job,
-                                              .filter_files = make_file_filter(job),
-                                              .resolve_expansions = dataset::resolve_job_input}));
+        inspect_job_input(job.request(), {.job = &job, .filter_files = make_file_filter(job)}));
     // Only a changed input is planned again, and the seek tables of 4,000 files take 13 s to read.
     const scheduler::InputDifference difference(job, listing.files);
     if (difference.is_empty()) return listing;

@@ -65,11 +65,14 @@ void inherit_columns(const std::set<std::string>& columns, const sort::RecordFor
 
 // --duplicate-files skip leaves out the source files of earlier outputs. That loses the records
 // that such an output has dropped, unless this job would drop them too.
-Status check_skipped_sources(const proto::JobRequest& request,
-                             std::span<const proto::InputFile> files) {
-  if (request.input_options().duplicate_files() != proto::DUPLICATES_SKIP) return {};
+Status check_skipped_sources(const proto::JobRequest& submitted,
+                             const input::InputListing& listing) {
+  if (submitted.input_options().duplicate_files() != proto::DUPLICATES_SKIP) return {};
+  proto::JobRequest request = submitted;
+  proto::set_record_format(listing.format, request);
+  RS_RETURN_IF_ERROR(output::normalize_deduplication(request));
   std::set<std::string> output_urls;
-  for (const proto::InputFile& file : files) output_urls.insert(file.sorted_output_url());
+  for (const proto::InputFile& file : listing.files) output_urls.insert(file.sorted_output_url());
   output_urls.erase("");
   for (const std::string& url : output_urls) {
     RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url));
@@ -87,14 +90,12 @@ Status check_skipped_sources(const proto::JobRequest& request,
   return {};
 }
 
-Status inspect_input(const sort::RecordFormat& format, const proto::JobRequest& known_request,
+Status inspect_input(const sort::RecordFormat& format, const proto::JobRecord& known_job,
                      scheduler::Submission& submission, const std::stop_token& stop_token) {
-  Result<input::InputListing> listing = input::inspect_inputs(
-      submission.request,
-      {.stop_token = stop_token,
-       .known_format = known_request.has_text_format() ? &known_request.text_format() : nullptr,
-       .filter_files = make_dataset_filter(submission.request),
-       .resolve_expansions = dataset::resolve_job_input});
+  Result<input::InputListing> listing = inspect_job_input(
+      submission.request, {.stop_token = stop_token,
+                           .known_job = &known_job,
+                           .filter_files = make_dataset_filter(submission.request)});
   if (!listing.ok()) {
     submission.inputs = listing.status();
     // Without a listing, the format of text is unknown, so the request matches no job.
@@ -107,7 +108,6 @@ Status inspect_input(const sort::RecordFormat& format, const proto::JobRequest& 
         "compression=columns needs records of fixed width; use --compression zstd for text");
   }
   RS_RETURN_IF_ERROR(output::normalize_deduplication(submission.request));
-  listing->refusal.Update(check_skipped_sources(submission.request, listing->files));
   submission.notices = std::move(listing->notices);
   inherit_columns(listing->columns, format, submission);
   submission.provenance = std::move(listing->provenance);
@@ -299,9 +299,19 @@ Result<proto::DryRunReply> sample_text_input(const proto::JobRequest& request,
 
 }  // namespace
 
+Result<input::InputListing> inspect_job_input(const proto::JobRequest& request,
+                                              input::ListingContext context) {
+  context.resolve_expansions = dataset::resolve_job_input;
+  RS_ASSIGN_OR_RETURN(input::InputListing listing, input::inspect_inputs(request, context));
+  const Status status = check_skipped_sources(request, listing);
+  RS_RETURN_IF_ERROR(keep_outage(status));
+  listing.refusal.Update(convert_to_refusal(status));
+  return listing;
+}
+
 Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request,
                                                  const std::stop_token& stop_token,
-                                                 const proto::JobRequest& open_request) {
+                                                 const proto::JobRecord& open_job) {
   RS_ASSIGN_OR_RETURN(const sort::RecordFormat format,
                       sort::RecordFormat::parse(proto::make_record_format(request)));
   for (const std::string& url : request.input_urls()) RS_RETURN_IF_ERROR(check_absolute_url(url));
@@ -309,7 +319,9 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
 
   scheduler::Submission submission{.request = request, .job_id = generate_random_id()};
   submission.request.set_record_size(format.get_unit_size());
-  if (!format.has_rows()) {
+  if (format.has_rows()) {
+    *submission.request.mutable_requested_text_format() = request.text_format();
+  } else {
     submission.request.set_key(format.get_layout().format_specification());
     RS_ASSIGN_OR_RETURN(*submission.request.mutable_columns(),
                         output::normalize_columns(request.columns(), format.get_layout()));
@@ -336,9 +348,9 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     return submission;
   }
   release_free_memory();
-  RS_RETURN_IF_ERROR(inspect_input(
-      format, submission.published_job ? submission.published_job->request() : open_request,
-      submission, stop_token));
+  RS_RETURN_IF_ERROR(inspect_input(format,
+                                   submission.published_job ? *submission.published_job : open_job,
+                                   submission, stop_token));
   if (submission.inputs.ok() && !submission.published_job) {
     RS_RETURN_IF_ERROR(input::estimate_sizes(submission.request, *submission.inputs));
   }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 
+#include "base/file_version.h"
 #include "input/file_names.h"
 #include "input/held_files.h"
 #include "input/late_outputs.h"
@@ -18,6 +20,14 @@ namespace rangesort::input {
 namespace {
 
 constexpr std::string_view kInheritedWarningPrefix = "earlier output=";
+
+proto::Provenance list_removals(const output::Manifest& manifest) {
+  proto::Provenance removals;
+  for (const std::string& url : manifest.removed_sources) {
+    removals.add_removed_sources()->set_url(url);
+  }
+  return removals;
+}
 
 proto::FileLists convert_to_lists(const std::string& output_url, const output::Manifest& manifest) {
   proto::FileLists lists;
@@ -38,10 +48,7 @@ proto::FileLists convert_to_lists(const std::string& output_url, const output::M
     file.set_output_url(output_url);
     file.set_job_id(manifest.job_id);
   }
-  proto::Provenance removals;
-  for (const std::string& url : manifest.removed_sources) {
-    removals.add_removed_sources()->set_url(url);
-  }
+  const proto::Provenance removals = list_removals(manifest);
   *lists.mutable_removed_sources() = removals.removed_sources();
   std::string warning = proto::strip_removal_warning(manifest.input_warning, removals);
   if (!warning.empty() && !warning.starts_with(kInheritedWarningPrefix)) {
@@ -154,6 +161,66 @@ proto::FileLists list_missing_late_outputs(const proto::JobRequest& request,
   return lists;
 }
 
+// A depot may use one name every day, so the file at the URL of an omitted or removed one counts as
+// its repair only if the request names it by itself, and only one such file is missing.
+void remove_repaired_files(const proto::JobRequest& request, const InputSelection& selection,
+                           std::span<output::Manifest> manifests,
+                           std::vector<std::string>& notices) {
+  std::map<std::string, size_t> missing_counts;
+  for (const output::Manifest& manifest : manifests) {
+    for (const output::OmittedFile& file : manifest.omitted_files) ++missing_counts[file.url];
+    for (const std::string& url : manifest.removed_sources) ++missing_counts[url];
+  }
+  absl::flat_hash_set<std::string_view> named_urls;
+  for (const std::string& url : request.input_urls()) {
+    if (missing_counts.contains(url) && missing_counts[url] == 1) named_urls.insert(url);
+  }
+  if (named_urls.empty()) return;
+  absl::flat_hash_set<std::string_view> repaired_urls;
+  for (const proto::InputFile& file : selection.files) {
+    if (!named_urls.contains(file.url()) || proto::is_empty_file(file) ||
+        selection.bad_files.contains(file.url())) {
+      continue;
+    }
+    repaired_urls.insert(file.url());
+    if (repaired_urls.size() > RefusalList::kMaxShownCount) continue;
+    notices.push_back(fmt::format(
+        "input={} counts as the repair of the file that an earlier output lacks", file.url()));
+  }
+  const auto is_repaired = [&](const std::string& url) { return repaired_urls.contains(url); };
+  for (output::Manifest& manifest : manifests) {
+    std::erase_if(manifest.omitted_files, [&](const auto& file) { return is_repaired(file.url); });
+    const std::string warning =
+        proto::strip_removal_warning(manifest.input_warning, list_removals(manifest));
+    if (std::erase_if(manifest.removed_sources, is_repaired) > 0) {
+      manifest.input_warning = proto::add_removal_warning(warning, list_removals(manifest));
+    }
+  }
+}
+
+// Returns the late files of `manifests` that the input has, at most with another owner, mode or
+// link.
+output::FileVersions find_listed_late_files(const InputSelection& selection,
+                                            std::span<const output::Manifest> manifests) {
+  std::multimap<std::string_view, const output::LateFile*> late_files;
+  for (const output::Manifest& manifest : manifests) {
+    for (const output::LateFile& file : manifest.late_file_details)
+      late_files.emplace(file.url, &file);
+  }
+  output::FileVersions versions;
+  for (const proto::InputFile& file : selection.files) {
+    for (auto [entry, end] = late_files.equal_range(file.url()); entry != end; ++entry) {
+      const output::LateFile& late = *entry->second;
+      if (!selection.bad_files.contains(file.url()) &&
+          proto::get_stored_bytes(file) == late.size_bytes &&
+          remove_change_time(file.version()) == remove_change_time(late.version)) {
+        versions.emplace(late.url, late.size_bytes, late.version);
+      }
+    }
+  }
+  return versions;
+}
+
 void inherit_file_lists(const proto::JobRequest& request, const InputSelection& selection,
                         std::span<const output::OutputSources> sources, InputListing& listing) {
   std::vector<output::Manifest> manifests(selection.outputs.size());
@@ -166,12 +233,8 @@ void inherit_file_lists(const proto::JobRequest& request, const InputSelection& 
   for (const output::Manifest& manifest : manifests) {
     late_urls.insert(manifest.late_files.begin(), manifest.late_files.end());
   }
-  output::FileVersions held_files;
-  for (const proto::InputFile& file : selection.files) {
-    if (late_urls.contains(file.url()) && !selection.bad_files.contains(file.url())) {
-      held_files.emplace(file.url(), proto::get_stored_bytes(file), file.version());
-    }
-  }
+  remove_repaired_files(request, selection, manifests, listing.notices);
+  output::FileVersions held_files = find_listed_late_files(selection, manifests);
   for (size_t index = 0; index < sources.size(); ++index) {
     if (!selection.outputs[index].is_whole) continue;
     held_files.insert(output::get_output_version(selection.outputs[index].url, manifests[index]));

@@ -297,12 +297,13 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   guarded_context.cache_guard = &cache_guard;
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, guarded_context));
   storage::wait_for_version_resolution(selection.files);
-  // A job's own listings keep its format.
-  if (!request.has_text_format() || !context.job->job_id().empty()) {
+  if (!request.has_text_format())
     return check_selection(request, *context.job, std::move(selection));
-  }
-  RS_ASSIGN_OR_RETURN(const proto::RecordFormat format,
-                      resolve_text_format(request, selection, context.known_format));
+  const bool is_own_listing = !context.job->job_id().empty();
+  RS_ASSIGN_OR_RETURN(
+      const proto::RecordFormat format,
+      resolve_text_format(request, is_own_listing ? *context.job : *context.known_job,
+                          is_own_listing, selection));
   proto::JobRequest resolved_request = request;
   proto::set_record_format(format, resolved_request);
   return check_selection(resolved_request, *context.job, std::move(selection));

@@ -30,7 +30,8 @@ struct ListingContext {
   // The job whose input is listed again, if any.
   const proto::JobRecord* job = &proto::JobRecord::default_instance();
   const storage::ListingCacheGuard* cache_guard = nullptr;
-  const proto::TextFormat* known_format = nullptr;  // See resolve_text_format.
+  // In a submission, the output's job, if any. See resolve_text_format.
+  const proto::JobRecord* known_job = &proto::JobRecord::default_instance();
   ChecksumSearchCache* search_cache = nullptr;
   FileFilter filter_files;               // May be empty.
   ExpansionResolver resolve_expansions;  // Likewise.

@@ -21,11 +21,15 @@ constexpr uint64_t kMaxSampleBytes = 16 * kMiB;
 // replace the run.
 constexpr uint64_t kMaxCopiedIndexCount = 100'000;
 
+bool has_job_key(const output::OutputFormat& job, const output::Manifest& manifest) {
+  const Result<output::OutputFormat> format = output::OutputFormat::parse(manifest);
+  return format.ok() && format->is_sorted_as(job);
+}
+
 // Returns the size to which the output's normalized keys are cut to give the job's, if there is
 // one.
 std::optional<size_t> match_key(const output::OutputFormat& job, const output::Manifest& manifest) {
-  const Result<output::OutputFormat> format = output::OutputFormat::parse(manifest);
-  if (!format.ok() || !format->is_sorted_as(job) ||
+  if (!has_job_key(job, manifest) ||
       manifest.block_record_count != output::get_block_record_count(manifest.record_size)) {
     return std::nullopt;
   }
@@ -170,6 +174,11 @@ void describe_sorted_ranges(const proto::JobRequest& request, InputSelection& se
     if (request.has_dataset() && !output.is_version_pinned) {
       check_dataset_sources(request, output, files, selection.refusals);
       continue;
+    }
+    if (job_format->is_text() && has_job_key(*job_format, output.manifest)) {
+      for (proto::InputFile* const file : files) {
+        if (file != nullptr) file->set_has_job_key(true);
+      }
     }
     const std::optional<size_t> key_size = match_key(*job_format, output.manifest);
     const bool is_mapped = !key_size || std::ranges::any_of(files, needs_map);

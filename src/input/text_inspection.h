@@ -3,16 +3,18 @@
 
 #include "base/status.h"
 #include "input/input_selection.h"
-#include "proto/job.pb.h"
+#include "proto/state.pb.h"
 
 namespace rangesort::input {
 
-// Returns the format of `request` with the kind that the extensions give, canonical options, and
-// the columns of the first file that has any. It keeps columns that it has already. `known_format`
-// is that of the output's job, if any: it applies without files, and keeps its spelling of a
-// header. Errors are kInvalidArgument, or kUnavailable.
+// Returns the format of `request` with canonical options, and with the kind and the columns that
+// the files of `selection` give, unless the request has them. That is the format of a new job.
+//
+// `known_job` is the output's job, if any. Its format applies without files. It also applies if the
+// job's own files still have it, or if this is the job's own listing; `selection` then gets a
+// refusal if a new job would have another one. Errors are kInvalidArgument, or kUnavailable.
 Result<proto::RecordFormat> resolve_text_format(const proto::JobRequest& request,
-                                                const InputSelection& selection,
-                                                const proto::TextFormat* known_format);
+                                                const proto::JobRecord& known_job,
+                                                bool is_own_listing, InputSelection& selection);
 
 }  // namespace rangesort::input

@@ -60,17 +60,17 @@ class TextReader final : public text::RecordSink {
   Status add_bad_record(std::string_view bytes, uint64_t offset,
                         const text::RecordDefect& defect) override {
     proto::BadRecord record = make_bad_record(defect, offset);
-    rejected_bytes_ += bytes.size() + defect.message.size() + kBadRecordOverheadBytes;
-    std::string refusal;
-    if (defect.has_wrong_quotes && bytes.find('\n') < bytes.size() - 1) {
-      refusal = "--max-bad-records cannot leave it out, since its later lines may be valid records";
-    } else if (rejected_bytes_ > kMaxRejectedBytesPerRead) {
-      refusal = fmt::format(
-          "the bad records in this part of the input exceed max_bytes={} with their messages",
-          kMaxRejectedBytesPerRead);
+    bool is_rejected = limits_.try_add_record(record, bytes.size());
+    if (is_rejected && defect.may_join_records) {
+      *record.mutable_message() +=
+          "; --max-bad-records cannot leave it out, since its later lines may be valid records";
+      is_rejected = false;
+    } else if (is_rejected &&
+               earlier_rejected_bytes_ + limits_.get_size_bytes() > kMaxRejectedBytesPerFile) {
+      part_.set_needs_own_map(true);
+      is_rejected = false;
     }
-    if (!refusal.empty()) {
-      *record.mutable_message() += "; " + refusal;
+    if (!is_rejected) {
       *part_.mutable_fatal_defect() = std::move(record);
       return absl::DataLossError("");
     }
@@ -148,9 +148,7 @@ class TextReader final : public text::RecordSink {
     part_.set_start_offset(start_offset);
     if (starts_file) part_.set_first_line(layout_.first_data_line);
     digester_.emplace(starts_file, options_.sample_rates);
-    decoder_.emplace(syntax_.format, layout_,
-                     text::PartOptions{start_offset, limit_offset, options_.max_bad_record_count},
-                     *this);
+    decoder_.emplace(syntax_.format, layout_, text::PartOptions{start_offset, limit_offset}, *this);
   }
 
   Status decode_chunk(const proto::InputFile& file, std::string_view chunk) {
@@ -167,14 +165,8 @@ class TextReader final : public text::RecordSink {
   Status check_decoder(const proto::InputFile& file, const Status& status) {
     if (status.ok() && decoder_->is_finished() && decoder_->get_summary().fatal_defect) {
       const text::PartSummary& summary = decoder_->get_summary();
-      proto::BadRecord& record = *part_.mutable_fatal_defect();
-      record = make_bad_record(*summary.fatal_defect, summary.end_offset);
+      *part_.mutable_fatal_defect() = make_bad_record(*summary.fatal_defect, summary.end_offset);
       lacks_memory_ = summary.lacks_memory;
-      if (summary.bad_record_count > 0 &&
-          summary.bad_record_count == options_.max_bad_record_count) {
-        *record.mutable_message() +=
-            fmt::format("; --max-bad-records={} is used up", options_.max_bad_record_count);
-      }
     }
     if (!part_.has_fatal_defect()) return status;
     if (part_.first_line() > 0) {
@@ -230,6 +222,7 @@ class TextReader final : public text::RecordSink {
     RS_RETURN_IF_ERROR(consumer_error_);
     proto::MappedSplit::Content content;
     if (status.ok()) {
+      earlier_rejected_bytes_ += limits_.get_size_bytes();
       const text::PartSummary& summary = decoder_->get_summary();
       part_.set_end_offset(summary.end_offset);
       part_.set_line_count(summary.line_count);
@@ -248,6 +241,7 @@ class TextReader final : public text::RecordSink {
     }
     *content.mutable_text_part() = std::exchange(part_, {});
     const bool lacks_memory = std::exchange(lacks_memory_, false);
+    limits_ = RejectionLimits(options_.max_bad_record_count);
     checker_.reset();
     byte_hasher_ = {};
     decoder_.reset();
@@ -262,9 +256,10 @@ class TextReader final : public text::RecordSink {
   const TextReadOptions& options_;
   TextConsumer& consumer_;
   Status consumer_error_;
-  uint64_t rejected_bytes_ = 0;
+  uint64_t earlier_rejected_bytes_ = 0;
 
   // Of the current extent.
+  RejectionLimits limits_{options_.max_bad_record_count};
   std::optional<FramingChecker> checker_;
   sort::ByteHasher byte_hasher_;
   std::string head_;  // Until the decoder starts.
@@ -277,6 +272,21 @@ class TextReader final : public text::RecordSink {
 };
 
 }  // namespace
+
+bool RejectionLimits::try_add_record(proto::BadRecord& record, uint64_t content_bytes) {
+  size_bytes_ += content_bytes + record.message().size() + kBadRecordOverheadBytes;
+  if (++count_ > max_count_) {
+    if (max_count_ > 0) {
+      *record.mutable_message() += fmt::format("; --max-bad-records={} is used up", max_count_);
+    }
+    return false;
+  }
+  if (size_bytes_ <= kMaxRejectedBytesPerFile) return true;
+  *record.mutable_message() +=
+      fmt::format("; the bad records of this file exceed max_bytes={} with their messages",
+                  kMaxRejectedBytesPerFile);
+  return false;
+}
 
 Status read_text_extents(const storage::ExtentList& extents, const text::RecordSyntax& syntax,
                          const TextReadOptions& options, std::span<std::byte> buffer,

@@ -16,8 +16,26 @@
 
 namespace rangesort::input {
 
-// Rejected records travel in a map's result. This limit includes their messages.
-inline constexpr uint64_t kMaxRejectedBytesPerRead = 4 * kMiB;
+// Rejected records travel in a map's result. This limit, which includes their messages, applies to
+// each file, and to each read of several files.
+inline constexpr uint64_t kMaxRejectedBytesPerFile = 4 * kMiB;
+
+// The limits on the bad records of one file. The seal applies them to all its parts together. A map
+// applies them to its part, which only finds some of the same files earlier.
+class RejectionLimits {
+ public:
+  explicit RejectionLimits(uint64_t max_count) : max_count_(max_count) {}
+
+  // Counts the file's next bad record. If that makes the file bad, returns false and adds the
+  // reason to the record's message.
+  bool try_add_record(proto::BadRecord& record, uint64_t content_bytes);
+  uint64_t get_size_bytes() const { return size_bytes_; }
+
+ private:
+  uint64_t max_count_;
+  uint64_t count_ = 0;
+  uint64_t size_bytes_ = 0;
+};
 
 // An error of any method ends the read.
 class TextConsumer {

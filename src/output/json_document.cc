@@ -10,14 +10,16 @@
 #include "base/refusal_reason.h"
 #include "base/utf8.h"
 #include "sort/byte_hash.h"
+#include "text/file_layout.h"
 
 namespace rangesort::output {
 namespace {
 
 // Our documents nest 5 deep. The rest is for members that later versions add.
 constexpr size_t kMaxDepth = 32;
-// The longest legitimate string is a path in hex. The parser holds three copies of a token.
-constexpr size_t kMaxTokenBytes = kMiB;
+// The longest legitimate string is a CSV header with its terminator, in which each byte is escaped
+// as \u00XX. The parser holds three copies of a token.
+constexpr size_t kMaxTokenBytes = 6 * (text::kMaxHeaderBytes + 2);
 // Of the parsed values that exist at one time, counting kValueBytes for each beside its text.
 constexpr size_t kMaxRetainedBytes = 32 * kMiB;
 constexpr size_t kValueBytes = 128;

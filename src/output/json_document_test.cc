@@ -65,9 +65,9 @@ TEST(JsonDocumentTest, RefusesDocumentsThatWouldExhaustMemory) {
   const std::pair<std::string, std::string> test_cases[] = {
       {repeat_text("[", 1000), "max_depth="},
       {repeat_text(R"({"a":)", 1000), "max_depth="},
-      {repeat_text(" ", 2 * kMiB), "max_token_bytes="},
-      {'"' + repeat_text(R"(\")", kMiB), "max_token_bytes="},
-      {R"(["\\",")" + repeat_text(R"(\\\")", kMiB), "max_token_bytes="},
+      {repeat_text(" ", 7 * kMiB), "max_token_bytes="},
+      {'"' + repeat_text(R"(\")", 4 * kMiB), "max_token_bytes="},
+      {R"(["\\",")" + repeat_text(R"(\\\")", 2 * kMiB), "max_token_bytes="},
       {'[' + repeat_text(R"("",)", kMiB), "max_memory_bytes="},
       {R"({"items":[[)" + repeat_text(R"("",)", kMiB), "max_memory_bytes="},
       {R"({"items":[)" + repeat_text("0,", 1001), "max_element_count=1000"}};

@@ -163,9 +163,9 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
 }
 
 uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index) {
-  return IdentityHash(job.seal_hash())
-      .add_bytes(job.ranges(static_cast<int>(range_index)).SerializeAsString())
-      .get_hash();
+  IdentityHash hash(job.seal_hash());
+  if (job.request().has_text_format()) hash.add_bytes(job.request().text_format().header());
+  return hash.add_bytes(job.ranges(static_cast<int>(range_index)).SerializeAsString()).get_hash();
 }
 
 uint64_t count_retracted_records(const proto::PinnedInputs& inputs) {

@@ -40,7 +40,8 @@ uint64_t estimate_part_bytes(const proto::InputFile& file, uint64_t offset_bytes
 void add_file_version(const proto::InputFile& file, uint64_t offset_bytes, IdentityHash& hash) {
   hash.add_bytes(file.version()).add_values({proto::get_stored_bytes(file)});
   if (file.has_sources()) hash.add_values({hash_sources(file)});
-  if (offset_bytes > 0) return;  // The map of a file's start confirms its hashes.
+  if (file.is_included()) hash.add_values({1});  // Its map omits checks.
+  if (offset_bytes > 0) return;                  // The map of a file's start confirms its hashes.
   for (const std::string& expected : file.expected_hashes()) hash.add_bytes(expected);
 }
 

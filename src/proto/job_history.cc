@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+#include <vector>
+
 namespace rangesort::proto {
 namespace {
 
@@ -18,25 +21,24 @@ void drop_input_urls(JobRecord& job) {
 void trim_job_history(PersistentState& state, HistoryLimits limits) {
   auto& jobs = *state.mutable_jobs();
   size_t size_bytes = 0;
-  int cleaned_up_count = 0;
+  std::vector<const JobRecord*> ended_jobs;
   for (JobRecord& job : jobs) {
     if (job.released() && !job.request().input_urls().empty()) drop_input_urls(job);
     if (!job.cleaned_up()) continue;
     size_bytes += job.ByteSizeLong();
-    ++cleaned_up_count;
+    ended_jobs.push_back(&job);
   }
-  for (auto job = jobs.begin(); job != jobs.end();) {
-    if (jobs.size() <= limits.max_job_count &&
-        (size_bytes <= limits.max_size_bytes || cleaned_up_count == 1)) {
-      return;
+  while (!ended_jobs.empty() && (jobs.size() > limits.max_job_count ||
+                                 (size_bytes > limits.max_size_bytes && ended_jobs.size() > 1))) {
+    const auto oldest = std::ranges::min_element(ended_jobs, {}, &JobRecord::end_unix_ms);
+    const JobRecord* const job = *oldest;
+    ended_jobs.erase(oldest);
+    size_bytes -= job->ByteSizeLong();
+    if (job->state() != SUCCEEDED) {
+      state.set_forgotten_submit_unix_ms(
+          std::max(state.forgotten_submit_unix_ms(), job->submit_unix_ms()));
     }
-    if (job->cleaned_up()) {
-      size_bytes -= job->ByteSizeLong();
-      --cleaned_up_count;
-      job = jobs.erase(job);
-    } else {
-      ++job;
-    }
+    jobs.erase(std::ranges::find_if(jobs, [&](const JobRecord& other) { return &other == job; }));
   }
 }
 

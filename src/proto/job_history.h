@@ -14,8 +14,8 @@ struct HistoryLimits {
   size_t max_size_bytes = 128 * kMiB;  // Of the cleaned-up jobs. The newest stays regardless.
 };
 
-// Replaces the input URLs of released jobs by their hash, and erases the oldest cleaned-up jobs
-// beyond `limits`.
+// Replaces the input URLs of released jobs by their hash, and erases the cleaned-up jobs beyond
+// `limits` that ended first. Updates forgotten_submit_unix_ms.
 void trim_job_history(PersistentState& state, HistoryLimits limits = {});
 
 uint64_t hash_input_urls(const JobRequest& request);

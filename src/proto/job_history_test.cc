@@ -44,12 +44,25 @@ TEST(JobHistoryTest, NewestJobStaysWithTheIdentityOfItsInput) {
   apply_log_record(newest, state);
   trim_job_history(state, {.max_size_bytes = 100});
   ASSERT_EQ(state.jobs_size(), 1);
-  JobRequest request = newest.creation().request();
+  const JobRequest& request = newest.creation().request();
   EXPECT_TRUE(state.jobs(0).request().input_urls().empty());
   EXPECT_EQ(hash_input_urls(state.jobs(0)), hash_input_urls(request));
-  EXPECT_EQ(compute_request_tag(state.jobs(0), request), 0);
-  request.add_input_urls("/other");
-  EXPECT_NE(compute_request_tag(state.jobs(0), request), 0);
+}
+
+TEST(JobHistoryTest, JobsLeaveInTheOrderOfTheirEndAndACancelledOneLeavesItsSubmitTime) {
+  PersistentState state;
+  for (const auto& [job_id, end_unix_ms] : {std::pair("cancelled", 30), {"a", 20}, {"b", 40}}) {
+    JobRecord& job = *state.add_jobs() = make_finished_job(job_id, 0).creation();
+    job.set_submit_unix_ms(state.jobs_size());
+    job.set_end_unix_ms(end_unix_ms);
+  }
+  state.mutable_jobs(0)->set_state(CANCELLED);
+  trim_job_history(state, {.max_job_count = 2});
+  EXPECT_EQ(find_job(state, "a"), nullptr);
+  EXPECT_EQ(state.forgotten_submit_unix_ms(), 0);
+  trim_job_history(state, {.max_job_count = 1});
+  EXPECT_NE(find_job(state, "b"), nullptr);
+  EXPECT_EQ(state.forgotten_submit_unix_ms(), 1);
 }
 
 TEST(JobHistoryTest, RecordOfAJobThatLeftTheHistoryCreatesNoJob) {

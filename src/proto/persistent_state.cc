@@ -64,17 +64,6 @@ void apply_state_change(const StateChange& change, JobRecord& job) {
   if (change.state() == SUCCEEDED || change.state() == CANCELLED) release_job(job);
 }
 
-// Covers what decides which records a successful job publishes, and in which format.
-uint64_t hash_request(const JobRequest& request, uint64_t input_urls_hash) {
-  JobRequest identity;
-  *identity.mutable_input_options() = request.input_options();
-  identity.set_compression(request.compression());
-  if (request.has_deduplication()) *identity.mutable_deduplication() = request.deduplication();
-  identity.set_allow_empty(request.allow_empty());
-  const std::string bytes = identity.SerializeAsString();
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), input_urls_hash);
-}
-
 void retire_run_storage(JobRecord& job) {
   const std::string& url = job.request().run_storage_url();
   if (!url.empty() && std::ranges::count(job.former_run_storage_urls(), url) == 0) {
@@ -292,11 +281,6 @@ void update_known_workers(const LogRecord& record, PersistentState& state) {
 }
 
 }  // namespace
-
-uint64_t compute_request_tag(const JobRecord& job, const JobRequest& request) {
-  const uint64_t hash = hash_request(request, hash_input_urls(request));
-  return hash == hash_request(job.request(), hash_input_urls(job)) ? job.request_tag() : hash;
-}
 
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id) {
   if (const JobRecord* job = find_job(state, job_id)) return const_cast<JobRecord&>(*job);

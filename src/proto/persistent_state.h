@@ -57,9 +57,6 @@ inline bool has_lost_decided_range(const JobRecord& job) {
 // file.
 uint64_t hash_committed_url(std::string_view url);
 
-// Returns the request_tag that `job` has once it takes `request`.
-uint64_t compute_request_tag(const JobRecord& job, const JobRequest& request);
-
 // The two parts of apply_log_record that records of format 2 share.
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id);
 void release_job(JobRecord& job);

@@ -38,6 +38,19 @@ class Scheduler::Implementation {
     return make_error(StatusCode::kNotFound, "job_id={} is unknown to this coordinator", job_id);
   }
 
+  // A client submits an unknown job again, which must not undo a cancellation.
+  Status check_not_forgotten(const proto::ClientRequest::Wait& wait) const {
+    const proto::PersistentState& state = context.get_state();
+    if (wait.submit_unix_ms() == 0 || wait.submit_unix_ms() > state.forgotten_submit_unix_ms() ||
+        proto::find_job(state, wait.job_id()) != nullptr) {
+      return {};
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "job_id={} has left the coordinator's history, and may have been cancelled; "
+                      "the same command reports its output, or starts a new job",
+                      wait.job_id());
+  }
+
   proto::JobStatus get_job_status(const proto::JobRecord& job) const {
     const int64_t now_ms = convert_to_unix_ms(context.get_now());
     proto::JobStatus status =
@@ -152,6 +165,7 @@ void Scheduler::handle_submission(RequestId request_id, Submission submission) {
   SendReply effect{request_id};
   effect.reply.mutable_notices()->Add(submission.notices.begin(), submission.notices.end());
   effect.reply.set_needs_confirmation(submission.needs_confirmation);
+  effect.reply.set_has_other_selection(submission.has_other_selection);
   self.context.run_when_durable([&self, effect, job_id = (*job)->job_id(),
                                  output_url = submission.request.output_url()]() mutable {
     const Result<const proto::JobRecord*> admitted = self.find_durable_job(job_id);
@@ -178,6 +192,7 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
         for (auto& status : get_job_statuses()) *effect.reply.add_jobs() = std::move(status);
         return true;
       case Request::kWait: {
+        RS_RETURN_IF_ERROR(self.check_not_forgotten(request.wait()));
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.wait().job_id()));
         self.context.record_client();
         self.add_waiter(request_id, *job, request.wait());

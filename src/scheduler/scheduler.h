@@ -29,7 +29,8 @@ struct Submission {
   proto::Provenance provenance;
   std::vector<std::string> sorted_urls;  // See InputListing::sorted_urls.
   std::vector<std::string> notices;
-  bool needs_confirmation = false;  // Set by the admission; see proto::ClientReply.
+  bool needs_confirmation = false;   // Set by the admission; see proto::ClientReply.
+  bool has_other_selection = false;  // Likewise.
 
   // Set if OUTPUT holds a manifest: its job_id, request, inputs, input_bytes and timestamps.
   std::optional<proto::JobRecord> published_job;

@@ -70,10 +70,9 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
   ParsedRecord parsed = parser_->parse_record(record);
   if (parsed.defect) {
     parsed.defect->line_index += summary_.line_count;
-    if (summary_.bad_record_count == options_.max_bad_record_count) {
-      summary_.fatal_defect = std::move(*parsed.defect);
-      return {};
-    }
+    parsed.defect->may_join_records =
+        record.find('\n') + 1 < record.size() &&
+        (parsed.defect->has_wrong_quotes || has_valid_later_line(record));
     ++summary_.bad_record_count;
     RS_RETURN_IF_ERROR(
         sink_.add_bad_record(record.substr(0, file_bytes), summary_.end_offset, *parsed.defect));
@@ -98,6 +97,22 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
     parser_ = make_parser(format_, layout_);
   }
   return {};
+}
+
+// Two stray quotes can look like those of one field.
+bool PartDecoder::has_valid_later_line(std::string_view record) const {
+  std::unique_ptr<RecordParser> parser = make_parser(format_, layout_);
+  while (true) {
+    record.remove_prefix(record.find('\n') + 1);
+    const std::string_view line = record.substr(0, record.find('\n') + 1);
+    if (line.empty()) return false;
+    if (!parser->add_line(line)) {
+      parser = make_parser(format_, layout_);
+    } else if (const ParsedRecord parsed = parser->parse_record(line);
+               !parsed.defect && !parsed.is_skipped) {
+      return true;
+    }
+  }
 }
 
 void PartDecoder::stop_at_large_record(std::string_view record_start) {

@@ -25,7 +25,6 @@ struct PartOptions {
   uint64_t start_offset = 0;  // Taken to be the start of a record.
   // The part has the records that start before it. Keep the default for a file's last part.
   uint64_t limit_offset = UINT64_MAX;
-  uint64_t max_bad_record_count = 0;  // One more stops the decoder.
 };
 
 // Means nothing until its start is proved: from a wrong start, a valid file has other
@@ -40,7 +39,7 @@ struct PartSummary {
   // probably has a mistyped path, or the lines have another delimiter.
   uint64_t present_field_mask = 0;
   bool has_reached_file_end = false;
-  // The record at `end_offset` stopped the decoder: it is too large, or one bad record too many.
+  // The record at `end_offset` stopped the decoder: it is too large.
   std::optional<RecordDefect> fatal_defect;
   bool lacks_memory = false;  // It may be too large only for TextFormat::limit_row_bytes.
 
@@ -95,6 +94,7 @@ class PartDecoder {
  private:
   // Only the first `file_bytes` of `record` are in the file.
   Status end_record(std::string_view record, size_t file_bytes);
+  bool has_valid_later_line(std::string_view record) const;
   void stop_at_large_record(std::string_view record_start);
 
   const TextFormat& format_;

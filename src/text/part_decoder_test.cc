@@ -282,7 +282,7 @@ TEST(PartDecoderTest, StopsInAnEndlessRecordAtTheLimit) {
     const TextFormat format = make_format(test_case.options);
     const FileLayout layout = read_layout(format, "k,v\n").value();
     RecordCollector collector;
-    PartDecoder decoder(format, layout, {.max_bad_record_count = 10}, collector);
+    PartDecoder decoder(format, layout, {}, collector);
     ASSERT_EQ(decoder.add_chunk(test_case.start), Status());
     const std::string chunk(kMiB, test_case.filler);
     for (int count = 0; count < 17; ++count) ASSERT_EQ(decoder.add_chunk(chunk), Status());
@@ -294,19 +294,17 @@ TEST(PartDecoderTest, StopsInAnEndlessRecordAtTheLimit) {
   }
 }
 
-TEST(PartDecoderTest, SummarizesThePartUpToOneBadRecordTooMany) {
+TEST(PartDecoderTest, SummarizesThePart) {
   const TextFormat format = make_format({kJsonLines, "a,typo,b"});
   const FileLayout layout;
   RecordCollector collector;
-  PartSummary summary = decode_part(format, layout, "{\"a\":1}\nx\n\n{\"b\":null}\ny\n{}\n",
-                                    {.max_bad_record_count = 1}, {}, collector);
-  EXPECT_EQ(summary.fatal_defect.value_or(RecordDefect()).line_index, 4);
-  summary.fatal_defect.reset();
-  EXPECT_EQ(summary, (PartSummary{.end_offset = 22,
-                                  .line_count = 4,
-                                  .row_count = 2,
-                                  .bad_record_count = 1,
-                                  .present_field_mask = 0b101}));
+  EXPECT_EQ(decode_part(format, layout, "{\"a\":1}\nx\n\n{\"b\":null}\ny\n{}\n", {}, {}, collector),
+            (PartSummary{.end_offset = 27,
+                         .line_count = 6,
+                         .row_count = 3,
+                         .bad_record_count = 2,
+                         .present_field_mask = 0b101,
+                         .has_reached_file_end = true}));
 }
 
 TEST(PartDecoderTest, WholeLineIsStoredOnceAndSinkErrorsAreReturned) {

@@ -15,6 +15,8 @@ struct RecordDefect {
   uint64_t column = 1;
   std::string message;            // Quotes the value. Valid UTF-8 without control characters.
   bool has_wrong_quotes = false;  // So the record's end is doubtful.
+  // It has several lines, and wrong quotes or a later line that is a valid record by itself.
+  bool may_join_records = false;
 
   bool operator==(const RecordDefect&) const = default;
 };

@@ -176,11 +176,15 @@ inline Result<DecodedRecords> decode_file(const TextFormat& format, std::string_
 
   while (!confirmation.retries.empty()) {
     for (const auto& [index, start_offset] : confirmation.retries) {
-      const PartOptions options = {start_offset, boundaries[index + 1],
-                                   keeps_bad_records ? UINT64_MAX : 0};
-      summaries[index].push_back(decode_part(format, layout, content, options,
-                                             division.chunk_offsets,
-                                             collectors[index].emplace_back()));
+      RecordCollector& collector = collectors[index].emplace_back();
+      PartSummary& summary = summaries[index].emplace_back(
+          decode_part(format, layout, content, {start_offset, boundaries[index + 1]},
+                      division.chunk_offsets, collector));
+      const auto bad_record = std::ranges::find_if(
+          collector.records, [](const DecodedRecord& record) { return record.defect.has_value(); });
+      if (!keeps_bad_records && bad_record != collector.records.end()) {
+        summary.fatal_defect = bad_record->defect;
+      }
     }
     RS_ASSIGN_OR_RETURN(confirmation, confirm_parts(layout, summaries));
     if (cost != nullptr) {

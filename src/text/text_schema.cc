@@ -74,6 +74,17 @@ Result<RecordSyntax> RecordSyntax::parse(const proto::RecordFormat& message) {
   return parse(schema);
 }
 
+bool can_take_format(const proto::TextFormat& known, const proto::RecordFormat& other) {
+  proto::RecordFormat format = other;
+  format.mutable_text_format()->set_header(known.header());
+  format.mutable_text_format()->set_column_count(known.column_count());
+  if (format.text_format().SerializeAsString() != known.SerializeAsString()) return false;
+  const Result<RecordSyntax> known_syntax = RecordSyntax::parse(format);
+  const Result<RecordSyntax> syntax = RecordSyntax::parse(other);
+  return known_syntax.ok() && syntax.ok() &&
+         check_same_columns(syntax->layout, "", known_syntax->layout).ok();
+}
+
 std::string_view RecordSyntax::get_first_field(std::string_view key) const {
   if (format.key.size() == 1) return key;
   return key.substr(0, sort::measure_key_field(format.key.front().order, key).value_or(key.size()));

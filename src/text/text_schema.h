@@ -42,4 +42,8 @@ struct RecordSyntax {
   FileLayout layout;
 };
 
+// Whether records that were read as `known` are also those of `other`: the two differ at most in
+// the spelling of the header, or `known` has no columns yet.
+bool can_take_format(const proto::TextFormat& known, const proto::RecordFormat& other);
+
 }  // namespace rangesort::text

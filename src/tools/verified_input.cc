@@ -34,11 +34,17 @@ std::string get_literal_prefix(const std::string& url) {
 // Returns the URLs of the omitted files, also as they are if each of the job's input URLs was moved
 // to the one at its index in `input_urls`. A URL that both lists have was not moved.
 std::set<std::string> list_omitted_urls(const output::Manifest& manifest,
+                                        std::span<const proto::InputFile> read_files,
                                         std::span<const std::string> input_urls) {
   const std::set<std::string_view> old_urls(manifest.input_urls.begin(), manifest.input_urls.end());
   const std::set<std::string_view> new_urls(input_urls.begin(), input_urls.end());
   std::set<std::string> urls;
+  // A merge of release 2.0 still lists a file that it has read beside the output that omitted it.
+  std::set<std::string_view> unread_urls;
+  for (const output::OmittedFile& file : manifest.omitted_files) unread_urls.insert(file.url);
+  for (const proto::InputFile& file : read_files) unread_urls.erase(file.url());
   for (const output::OmittedFile& file : manifest.omitted_files) {
+    if (!unread_urls.contains(file.url)) continue;
     urls.insert(file.url);
     if (input_urls.size() != manifest.input_urls.size()) continue;
     for (size_t index = 0; index < input_urls.size(); ++index) {
@@ -326,6 +332,8 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   RS_RETURN_IF_ERROR(add_excluded_outputs(options.output_url, *list, input));
   RS_RETURN_IF_ERROR(add_aliases(*list, input));
   add_skipped_copies(*list, input);
+  const std::set<std::string> omitted_urls =
+      list_omitted_urls(manifest, list->files, options.input_urls);
   VerifyOptions other_options = options;
   RS_RETURN_IF_ERROR(take_listed_files(*list, manifest, other_options, input, report));
   // A merge inherits more omitted files than it may omit. Any other bad file is a problem below.
@@ -334,7 +342,6 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   const proto::RecordFormat format = output::make_record_format(manifest);
   RS_ASSIGN_OR_RETURN(const input::InputListing listing,
                       list_verified_files(other_options, format, list->options, report));
-  const std::set<std::string> omitted_urls = list_omitted_urls(manifest, options.input_urls);
   for (const proto::BadFile& file : listing.provenance.bad_files()) {
     if (!omitted_urls.contains(file.url())) report.problems.push_back(file.message());
   }

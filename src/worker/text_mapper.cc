@@ -91,7 +91,8 @@ class TextMapper final : public input::TextConsumer {
                     bool lacks_memory) override {
     has_extent_ended_ = true;
     const proto::TextPart& part = content.text_part();
-    if (lacks_memory || (part.has_fatal_defect() && part.first_line() == 0)) {
+    if (lacks_memory ||
+        (part.has_fatal_defect() && (part.first_line() == 0 || part.needs_own_map()))) {
       return make_unproved_failure(status, part, lacks_memory);
     }
     // The extents of such a split are whole files, and the coordinator keeps a digest of each.

@@ -62,8 +62,7 @@ Result<std::string> sample_text_keys(const proto::SampleTask& task,
               .value();
       if (start - offset >= bytes.size()) return Status();
       bytes.remove_prefix(start - offset);
-      decoder.emplace(syntax.format, syntax.layout,
-                      text::PartOptions{.max_bad_record_count = UINT64_MAX}, collector);
+      decoder.emplace(syntax.format, syntax.layout, text::PartOptions(), collector);
     }
     return decoder->add_chunk(bytes);
   };

@@ -96,7 +96,7 @@ def test_prepared_runs_are_kept_when_an_earlier_file_spells_the_header_otherwise
     prepared = cluster.run_job(preparation)
     storage.write_file("input/a.csv", b'"k","v"\r\n' + records[0])
     status = cluster.run_job(job)
-    check_text_output(job)
+    check_text_output(job.replace(header=b'"k","v"\r\n'))
     assert status["job_id"] == prepared["job_id"]
     assert status["maps"]["attempts"] == prepared["maps"]["attempts"] + 1
 

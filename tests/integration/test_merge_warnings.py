@@ -1,6 +1,7 @@
 """Without a dataset, a file that an output lacks is reported by its readers and by its merges.
 
-Only another output with exactly the listed version of a late file ends that report.
+Only another output with exactly the listed version of a late file ends that report, or a merge that
+names the repair of an omitted file.
 """
 
 import json
@@ -118,10 +119,25 @@ def test_no_file_of_the_same_name_hides_an_omitted_file(tree, bad_name, other_ou
                              f"month-{index}")[1]["omitted_files"] == [bad_name]
 
 
+def test_merge_with_the_missing_file_has_no_warning(tree):
+    sort_night_with_bad_file(tree, "night")
+    edit_manifest(sort_files(tree, "other", "scans/a.dat"),
+                  removed_sources=[tree.get_url("scans/withdrawn.dat")])
+    tree.write_files("inbox/b.dat", "scans/withdrawn.dat")
+    inputs = ["night", "other", "inbox/b.dat", "scans/withdrawn.dat"]
+    assert merge_outputs(tree, inputs, "month")[1] == {}
+    assert read_warnings(tree, "month") == ""
+    tree.storage.write_file("inbox/b.dat", b"")
+    assert merge_outputs(tree, inputs, "empty")[1] == {"omitted_files": ["b.dat"]}
+
+
 def test_two_nights_lack_two_files_of_one_name(tree):
     for night in ("01", "02"):
         sort_night_with_bad_file(tree, night)
     assert merge_outputs(tree, ["01", "02"], "month")[1] == {"omitted_files": ["b.dat"] * 2}
+    tree.write_files("inbox/b.dat")
+    assert merge_outputs(tree, ["01", "02", "inbox/b.dat"], "repair")[1] == {
+        "omitted_files": ["b.dat"] * 2}
 
 
 @pytest.mark.all_storages

@@ -181,3 +181,12 @@ def test_preallocated_file_is_refused(cluster, storage):
     cluster.start(1)
     error = cluster.run_job(TextJob(storage, []), expected_status=1)["error"]
     assert "preallocated" in error["message"]
+
+
+def test_header_of_the_largest_size_is_readable_although_each_byte_is_escaped(cluster, storage):
+    header = b"k," + b"\x01" * (MIB - 2) + b"\n"
+    storage.write_file("input/a.csv", header + b"2,b\n1,a\n")
+    cluster.start(1, memory="256MiB")
+    cluster.run_job(TextJob(storage, [], header, options=("--key", "k")))
+    assert cluster.run_command("read", storage.get_url("output")).stdout == header + b"1,a\n2,b\n"
+    cluster.run_command("verify", storage.get_url("output"))

@@ -11,6 +11,7 @@
 #include "partition/splits.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "scheduler/jobs/job_identity.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -84,11 +85,23 @@ std::vector<proto::Split> retain_splits(const proto::JobRecord& job,
   }
   absl::flat_hash_set<std::string_view> urls;
   provenance.clear_dropped_sources();
-  const auto record_dropped_file = [&](uint32_t index, const proto::InputFile& file) {
-    if (!is_dropped[index] || !file.has_digest() || file.size_bytes() == 0) return;
-    urls.insert((*provenance.add_dropped_sources() = proto::make_source_file(file)).url());
+  absl::flat_hash_set<uint64_t> checksums;
+  const auto record_files = [&](const auto& is_selected) {
+    const auto record_file = [&](uint32_t index, const proto::InputFile& file) {
+      if (!file.has_digest() || file.size_bytes() == 0 || !is_selected(index, file)) return;
+      urls.insert((*provenance.add_dropped_sources() = proto::make_source_file(file)).url());
+      checksums.insert(file.digest().checksum());
+    };
+    partition::visit_mapped_files(job, record_file, partition::MapResults::kAnyVersion);
   };
-  partition::visit_mapped_files(job, record_dropped_file, partition::MapResults::kAnyVersion);
+  record_files([&](uint32_t index, const proto::InputFile&) { return is_dropped[index]; });
+  // The seal must not take a copy that the job already had for the new name of a dropped file.
+  if (!checksums.empty() &&
+      job.request().input_options().duplicate_files() == proto::DUPLICATES_KEEP) {
+    record_files([&](uint32_t index, const proto::InputFile& file) {
+      return !is_dropped[index] && checksums.contains(file.digest().checksum());
+    });
+  }
   for (const proto::SourceFile& source : job.provenance().dropped_sources()) {
     if (!urls.contains(source.url())) *provenance.add_dropped_sources() = source;
   }
@@ -100,6 +113,21 @@ void reconcile_input(Context& context, const proto::JobRecord& job,
                      uint32_t change_count) {
   const std::vector<proto::Split> splits = retain_splits(job, files, provenance);
   append_input_change(context, job, std::move(files), std::move(provenance), splits, change_count);
+}
+
+// The listing may also have the sources of an output that is late.
+bool has_same_inheritance(const proto::Provenance& known, const proto::Provenance& listed) {
+  const auto hash_source = [](const proto::SourceFile& source) {
+    return absl::HashOf(source.url(), source.version(), source.digest().checksum());
+  };
+  absl::flat_hash_set<size_t> source_hashes;
+  for (const auto& source : listed.inherited_sources()) source_hashes.insert(hash_source(source));
+  return known.inherited_lists().SerializeAsString() ==
+             listed.inherited_lists().SerializeAsString() &&
+         includes_values(listed.unknown_source_urls(), known.unknown_source_urls()) &&
+         std::ranges::all_of(known.inherited_sources(), [&](const proto::SourceFile& source) {
+           return source_hashes.contains(hash_source(source));
+         });
 }
 
 // The seal drops those whose content turns out to be in another file.
@@ -197,8 +225,23 @@ bool has_skipped_duplicates(const proto::JobRecord& job) {
                             &proto::SkippedFile::reason) > 0;
 }
 
-bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference) {
-  return difference.is_empty() || (difference.has_same_files() && !has_skipped_duplicates(job));
+bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference,
+                    const proto::Provenance& listed_provenance) {
+  return (difference.is_empty() || (difference.has_same_files() && !has_skipped_duplicates(job))) &&
+         has_same_inheritance(job.provenance(), listed_provenance);
+}
+
+void replace_request(Context& context, const proto::JobRecord& job, proto::JobRequest request,
+                     int64_t deadline_unix_ms, bool discards_plan) {
+  request.set_stores_sources(job.request().stores_sources());
+  proto::LogRecord record;
+  proto::RequestChange& change = *record.mutable_request_change();
+  change.set_request_tag(compute_request_tag(job, request));
+  change.set_deadline_unix_ms(deadline_unix_ms);
+  change.set_discards_plan(discards_plan ||
+                           request.text_format().header() != job.request().text_format().header());
+  *change.mutable_request() = std::move(request);
+  context.update_job(job, std::move(record));
 }
 
 void replace_input(Context& context, const proto::JobRecord& job,
@@ -255,7 +298,7 @@ void restart_text_parts(Context& context, const proto::JobRecord& job,
 }
 
 void halve_splits(Context& context, const proto::JobRecord& job,
-                  const std::set<uint64_t>& split_ids) {
+                  const std::set<uint64_t>& split_ids, std::string_view reason) {
   const proto::PinnedInputs inputs(job);
   std::vector<proto::Split> splits;
   for (const proto::Split& split : job.splits()) {
@@ -268,7 +311,7 @@ void halve_splits(Context& context, const proto::JobRecord& job,
   log_input_change(context, job, inputs.copy_files(), job.provenance(), splits,
                    job.input_change_count());
   context.record_event(job, "maps_divided",
-                       fmt::format("map_count={}: their runs fit on no worker", split_ids.size()));
+                       fmt::format("map_count={}: {}", split_ids.size(), reason));
 }
 
 std::optional<std::string> find_lost_file(const proto::JobRecord& job,

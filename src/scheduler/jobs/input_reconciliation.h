@@ -34,9 +34,15 @@ struct InputDifference {
 
 bool has_skipped_duplicates(const proto::JobRecord& job);
 
-// Whether the job can keep its list of files. A skipped duplicate returns once any file has another
-// version, since that file may have held its records.
-bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference);
+// Whether the job can keep its list of files, and with it what it inherits from earlier outputs. A
+// skipped duplicate returns once any file has another version, since that file may have held its
+// records.
+bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference,
+                    const proto::Provenance& listed_provenance);
+
+// Logs a RequestChange. Another header discards the plan too, since each range file starts with it.
+void replace_request(Context& context, const proto::JobRecord& job, proto::JobRequest request,
+                     int64_t deadline_unix_ms, bool discards_plan);
 
 // Each of these logs one InputChange, which unseals the job, so its execution must start again. The
 // job keeps the splits whose files remain at their sizes. Maps then read the splits with another
@@ -66,7 +72,7 @@ void restart_text_parts(Context& context, const proto::JobRecord& job,
 
 // Replaces each of these splits by its halves. Requires: see partition::halve_split.
 void halve_splits(Context& context, const proto::JobRecord& job,
-                  const std::set<uint64_t>& split_ids);
+                  const std::set<uint64_t>& split_ids, std::string_view reason);
 
 // Returns a missing file that has vanished before the job read all of it, and that `listed_files`
 // does not have under another name.

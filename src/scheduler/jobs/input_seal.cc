@@ -39,6 +39,12 @@ bool should_add_late_files(const proto::JobRecord& job, const input::InputListin
          !proto::find_late_urls(job, listing.files).empty();
 }
 
+// No header was readable at the submission, so the maps have refused each file that has one.
+bool should_take_columns(const proto::JobRecord& job, const input::InputListing& listing) {
+  return job.request().text_format().column_count() == 0 &&
+         listing.format.text_format().column_count() > 0 && listing.refusal.ok();
+}
+
 proto::JobError create_change_error(const Status& change, std::string_view remark = {}) {
   return proto::create_job_error(ErrorCode::kInputChanged,
                                  fmt::format("input changed: {}{}", get_message(change), remark),
@@ -76,10 +82,28 @@ proto::JobError create_bad_file_error(const std::vector<proto::BadFile>& bad_fil
   return error;
 }
 
-// Drops the removed sources that were only renamed, or renamed and appended to.
-void drop_renamed_sources(std::vector<proto::SourceFile> candidates,
+// Returns the checksums of those of `files` that the job has not had with this name and content.
+std::multiset<uint64_t> list_new_checksums(std::span<const proto::SourceFile> files,
+                                           const proto::Provenance& provenance) {
+  std::set<std::pair<std::string_view, uint64_t>> known_files;
+  for (const proto::SourceFile& file : provenance.dropped_sources()) {
+    known_files.emplace(file.url(), file.digest().checksum());
+  }
+  std::multiset<uint64_t> checksums;
+  for (const proto::SourceFile& file : files) {
+    const uint64_t checksum = file.digest().checksum();
+    if (!known_files.contains({file.url(), checksum})) checksums.insert(checksum);
+  }
+  return checksums;
+}
+
+// Drops the removed sources that were only renamed, or renamed and appended to. If copies count,
+// each of them needs a new name of its own.
+void drop_renamed_sources(std::vector<proto::SourceFile> candidates, bool counts_copies,
                           proto::Provenance& provenance) {
   if (provenance.removed_sources().empty()) return;
+  std::multiset<uint64_t> new_checksums;
+  if (counts_copies) new_checksums = list_new_checksums(candidates, provenance);
   const size_t present_count = candidates.size();
   std::ranges::move(*provenance.mutable_removed_sources(), std::back_inserter(candidates));
   provenance.clear_removed_sources();
@@ -96,9 +120,10 @@ void drop_renamed_sources(std::vector<proto::SourceFile> candidates,
         matches[index].relation == provenance::Relation::kOverlapping &&
         match.size_bytes() > removed.size_bytes() &&
         match.digest().first_record_checksum() == removed.digest().first_record_checksum();
-    if (matches[index].relation != provenance::Relation::kEqual && !has_grown) {
-      *provenance.add_removed_sources() = removed;
-    }
+    const bool is_renamed =
+        matches[index].relation == provenance::Relation::kEqual &&
+        (!counts_copies || !new_checksums.extract(removed.digest().checksum()).empty());
+    if (!is_renamed && !has_grown) *provenance.add_removed_sources() = removed;
   }
 }
 
@@ -163,10 +188,10 @@ void InputSeal::handle_listing(OutputResult result) {
                                        ? InputDifference::Inodes::kIgnored
                                        : InputDifference::Inodes::kCompared);
   if (!difference.is_empty()) return follow_listing(std::move(listing), difference);
-  if (maps_.get_input_failures().empty() && should_add_late_files(job, listing)) {
+  if (maps_.get_input_failures().empty() ? should_add_late_files(job, listing)
+                                         : should_take_columns(job, listing)) {
     job_.needs_restart = true;
-    return replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
-                         listing.sorted_urls, /*change_count=*/1);
+    return take_listing(std::move(listing));
   }
   listing = {};  // Lowers the peak memory of confirm_input.
   if (maps_.get_input_failures().empty()) {
@@ -188,7 +213,7 @@ void InputSeal::handle_listing(OutputResult result) {
 void InputSeal::follow_listing(input::InputListing listing, const InputDifference& difference) {
   const proto::JobRecord& job = job_.job;
   const Status change = difference.describe_first(job, listing.provenance);
-  const bool keeps_files = can_keep_files(job, difference);
+  const bool keeps_files = can_keep_files(job, difference, listing.provenance);
   if (!listing.is_complete && !difference.missing_indexes.empty()) {
     job_.error = create_listing_error(listing.refusal);
   } else if (get_attached_reason(listing.refusal) == kReasonAllSorted &&
@@ -205,9 +230,22 @@ void InputSeal::follow_listing(input::InputListing listing, const InputDifferenc
     listing = {};  // Lowers the peak memory.
     update_versions(job_.context, job, difference, job.input_change_count() + 1);
   } else {
-    replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
-                  listing.sorted_urls, job.input_change_count() + 1);
+    take_listing(std::move(listing));
   }
+}
+
+void InputSeal::take_listing(input::InputListing listing) {
+  const proto::JobRecord& job = job_.job;
+  const proto::TextFormat& format = listing.format.text_format();
+  if (listing.format.has_text_format() &&
+      format.SerializeAsString() != job.request().text_format().SerializeAsString()) {
+    proto::JobRequest request = job.request();
+    *request.mutable_text_format() = format;
+    replace_request(job_.context, job, std::move(request), job.deadline_unix_ms(),
+                    /*discards_plan=*/true);
+  }
+  replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
+                listing.sorted_urls, job.input_change_count() + 1);
 }
 
 void InputSeal::handle_bad_files(const std::vector<proto::BadFile>& bad_files) {
@@ -283,6 +321,9 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
   // The maps of a divided file have other records than the read that confirmed its hashes.
   if (!unverified_indexes.empty()) return job_.reread_changed_files(unverified_indexes);
   if (corrupt_file) return handle_corrupt_range(corrupt_file->first, corrupt_file->second);
+  if (const std::vector<proto::BadFile> files = find_files_above_limits(job); !files.empty()) {
+    return handle_bad_files(files);
+  }
   if (!check_duplicates(duplicate_urls)) return;
   proto::InputSet input = std::move(packer).finish_set();
   if (job_.format.has_rows()) {
@@ -298,7 +339,13 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
         input.size().input_bytes() / job_.format.get_unit_size() - retracted_count);
   }
   *input.mutable_provenance() = job.provenance();
-  drop_renamed_sources(std::move(sources), *input.mutable_provenance());
+  drop_renamed_sources(std::move(sources),
+                       job.request().input_options().duplicate_files() == proto::DUPLICATES_KEEP,
+                       *input.mutable_provenance());
+  // The order in which they were found depends on the plan.
+  auto& bad_files = *input.mutable_provenance()->mutable_bad_files();
+  std::sort(bad_files.pointer_begin(), bad_files.pointer_end(),
+            [](const auto* left, const auto* right) { return left->url() < right->url(); });
   input_ = std::move(input);
 }
 

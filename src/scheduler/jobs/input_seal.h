@@ -34,6 +34,8 @@ class InputSeal {
   std::vector<proto::BadFile> list_bad_files() const;
   void handle_listing(OutputResult result);
   void follow_listing(input::InputListing listing, const InputDifference& difference);
+  // The job gets the files and the format that a new one would. Requires: it has no refusal.
+  void take_listing(input::InputListing listing);
   void handle_bad_files(const std::vector<proto::BadFile>& bad_files);
   void confirm_input(const Result<std::vector<std::string>>& duplicate_urls);
   void handle_corrupt_range(uint32_t file_index, const proto::InputFile& file);

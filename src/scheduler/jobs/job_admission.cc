@@ -1,6 +1,7 @@
 #include "scheduler/jobs/job_admission.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <map>
@@ -16,6 +17,7 @@
 #include "proto/late_files.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
 #include "scheduler/jobs/input_reconciliation.h"
 #include "scheduler/jobs/job_identity.h"
 #include "scheduler/jobs/published_job.h"
@@ -29,16 +31,48 @@ const std::vector<proto::InputFile>* get_listed_files(const Submission& submissi
   return submission.refused_inputs ? &*submission.refused_inputs : nullptr;
 }
 
-// An empty file is no difference by its absence: a filter may leave it out of a listing.
-InputDifference compare_files(const proto::JobRecord& job,
-                              std::span<const proto::InputFile> files) {
-  InputDifference difference(job, files);
+// An empty file is no difference by its absence: a filter may leave it out of a listing. One that
+// the listing leaves out as a bad file has changed. Requires: get_listed_files is not null.
+InputDifference compare_files(const proto::JobRecord& job, const Submission& submission) {
+  InputDifference difference(job, *get_listed_files(submission));
+  std::set<std::string_view> bad_urls;
+  for (const proto::BadFile& file : submission.provenance.bad_files()) bad_urls.insert(file.url());
   const proto::PinnedInputs inputs(job);
   std::erase_if(difference.missing_indexes, [&](uint32_t index) {
     const proto::InputFile& file = inputs.get_file(index);
-    return file.size_bytes() == 0 && !file.is_size_estimated();
+    return proto::is_empty_file(file) && !bad_urls.contains(file.url());
   });
   return difference;
+}
+
+// Returns the files of the submission's listing that `job` lacks. The listing leaves out the bad
+// files that the request allows, but no output holds them either.
+std::vector<std::string> list_late_urls(const proto::JobRecord& job, const Submission& submission) {
+  std::vector<std::string> urls = proto::find_late_urls(job, *get_listed_files(submission));
+  std::vector<proto::InputFile> bad_files;
+  for (const proto::BadFile& file : submission.provenance.bad_files()) {
+    bad_files.emplace_back().set_url(file.url());
+  }
+  if (!bad_files.empty()) {
+    std::ranges::move(proto::find_late_urls(job, bad_files), std::back_inserter(urls));
+  }
+  return urls;
+}
+
+// Whether the submission sees nothing that an exclusion of `job` may hide: no other file, no cause
+// for a refusal, and no checksum that the job does not confirm.
+bool finds_nothing_more(const proto::JobRecord& job, const Submission& submission) {
+  if (!submission.inputs.ok() || !list_late_urls(job, submission).empty()) return false;
+  std::map<std::string_view, const proto::InputFile*> hashed_files;
+  for (const proto::InputFile& file : *submission.inputs) {
+    if (!file.expected_hashes().empty()) hashed_files[file.url()] = &file;
+  }
+  const proto::PinnedInputs inputs(job);
+  return std::ranges::all_of(inputs.get_files(), [&](const proto::InputFile& pinned) {
+    const auto file = hashed_files.find(pinned.url());
+    return file == hashed_files.end() ||
+           includes_values(pinned.expected_hashes(), file->second->expected_hashes());
+  });
 }
 
 // Exclusions count by their effect: one that is added for an unrelated file changes nothing.
@@ -52,10 +86,9 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   };
   const bool keeps_exclusions = includes_exclusions(submission.request, job.request());
   if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
-  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
-  if (files == nullptr || !(keeps_exclusions || proto::find_late_urls(job, *files).empty()))
-    return false;
-  return compare_files(job, *files).missing_indexes.empty();
+  return get_listed_files(submission) != nullptr &&
+         (keeps_exclusions || finds_nothing_more(job, submission)) &&
+         compare_files(job, submission).missing_indexes.empty();
 }
 
 // Whether `job` has failed because each of its files is malformed.
@@ -83,13 +116,7 @@ bool has_no_work(const proto::JobRecord& job, const Submission& submission) {
          (reason == kReasonAllSorted || reason == kReasonNoFiles || reason == kReasonNoRecords);
 }
 
-// A job keeps its choice of a source column, and so its runs. The claim records what it has.
-bool has_same_runs(const proto::JobRecord& job, proto::JobRequest request) {
-  request.set_stores_sources(job.request().stores_sources());
-  return has_same_fields(job.request(), request, FieldEffect::kRuns);
-}
-
-// The options are equal, so the files have changed, or a preparation had none.
+// The options are equal, so the files have changed.
 bool has_only_other_columns(const proto::JobRecord& job, const Submission& submission) {
   if (!submission.request.has_text_format()) return false;
   proto::JobRequest request = submission.request;
@@ -138,11 +165,13 @@ bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
 std::string compare_record_count(const proto::JobRecord& job, const proto::JobRequest& request) {
   if (!request.has_expected_record_count()) return {};
   const uint64_t expected_count = request.expected_record_count();
+  // Its seal checks the count, which may fall until then as the job skips and omits files.
+  if (!proto::is_sealed(job) && job.state() != proto::SUCCEEDED &&
+      job.request().has_expected_record_count() &&
+      job.request().expected_record_count() == expected_count) {
+    return {};
+  }
   if (request.has_text_format() ? !job.has_record_counts() : job.is_size_estimated()) {
-    if (job.request().has_expected_record_count() &&
-        job.request().expected_record_count() == expected_count) {
-      return {};
-    }
     return fmt::format("it has yet to count its records, and lacks expect_records={}",
                        expected_count);
   }
@@ -161,9 +190,8 @@ std::string compare_input(const proto::JobRecord& job, const Submission& submiss
   if (std::string change = compare_record_count(job, submission.request); !change.empty()) {
     return change;
   }
-  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
-  if (files == nullptr) return {};
-  const InputDifference difference = compare_files(job, *files);
+  if (get_listed_files(submission) == nullptr) return {};
+  const InputDifference difference = compare_files(job, submission);
   return difference.is_empty() ? ""
                                : get_message(difference.describe_first(job, submission.provenance));
 }
@@ -204,7 +232,11 @@ std::set<std::string> find_retried_urls(const proto::JobRecord& job,
   for (const proto::BadFile& file : listed_provenance.bad_files()) versions.erase(file.url());
   for (const proto::InputFile& file : files) {
     const auto entry = versions.find(file.url());
-    if (entry != versions.end() && entry->second == file.version()) versions.erase(entry);
+    // A checksum file may vouch for content that looks malformed.
+    if (entry != versions.end() && entry->second == file.version() &&
+        file.expected_hashes().empty()) {
+      versions.erase(entry);
+    }
   }
   std::set<std::string> urls;
   for (const auto& [url, version] : versions) urls.emplace(url);
@@ -268,6 +300,29 @@ bool exceeds_pinned_bytes(const proto::JobRecord& job, std::span<const proto::In
   uint64_t listed_bytes = 0;
   for (const proto::InputFile& file : files) listed_bytes += file.size_bytes();
   return listed_bytes > pinned_bytes;
+}
+
+// A manifest's lists mix the job's own entries, which `update` replaces, with those of the earlier
+// outputs in its input, which remain.
+void keep_inherited_entries(const proto::JobRecord& published, const proto::FileLists& inherited,
+                            proto::LateFiles& update) {
+  using Urls = google::protobuf::RepeatedPtrField<std::string>;
+  const auto keep_urls = [](const Urls& published_urls, const Urls& inherited_urls, Urls& urls) {
+    absl::flat_hash_set<std::string_view> missing(inherited_urls.begin(), inherited_urls.end());
+    for (const std::string& url : urls) missing.erase(url);
+    for (const std::string& url : published_urls) {
+      if (missing.contains(url)) *urls.Add() = url;
+    }
+  };
+  keep_urls(published.late_files(), inherited.late_files(), *update.mutable_late_files());
+  keep_urls(published.changed_files(), inherited.changed_files(), *update.mutable_changed_files());
+  const std::string& warning = inherited.input_warning();
+  if (absl::StrContains(published.input_warning(), warning) &&
+      !absl::StrContains(update.input_warning(), warning)) {
+    update.mutable_input_warning()
+        ->append(update.input_warning().empty() ? "" : "; ")
+        .append(warning);
+  }
 }
 
 enum class Resubmission {
@@ -423,20 +478,24 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   // That error may advise other ranges.
   const bool takes_new_ranges = lacks_plan && !has_same_ranges(request, job.request()) &&
                                 !has_same_ranges(request, proto::JobRequest());
-  const bool keeps_files =
-      !job.ranges().empty() && !takes_new_files && !takes_new_ranges &&
-      can_keep_files(job, difference) &&
-      has_same_fields(request, job.request(), FieldEffect::kListing) &&
-      is_same_job(job, submission) && compare_record_count(job, request).empty() &&
-      job.record_counts().rejected_count() <= request.input_options().max_bad_record_count() &&
-      job.provenance().bad_files().size() <=
-          static_cast<int64_t>(request.input_options().max_bad_file_count());
+  const std::set<std::string> retried_urls = find_retried_urls(job, *files, submission.provenance);
+  // The header of a late file does not count, but that of a changed or repaired one does.
+  const bool keeps_header = (difference.is_empty() && retried_urls.empty()) ||
+                            request.text_format().header() == job.request().text_format().header();
+  const bool keeps_files = !job.ranges().empty() && !takes_new_files && !takes_new_ranges &&
+                           keeps_header && can_keep_files(job, difference, submission.provenance) &&
+                           has_same_fields(request, job.request(), FieldEffect::kListing) &&
+                           is_same_job(job, submission) &&
+                           compare_record_count(job, request).empty() &&
+                           job.provenance().bad_files().size() <=
+                               static_cast<int64_t>(request.input_options().max_bad_file_count());
+  // The job takes no file from a listing that a new job would refuse.
+  if (!keeps_files || !retried_urls.empty()) RS_RETURN_IF_ERROR(submission.inputs.status());
   if (keeps_files) {
     add_ranges_notice(job, submission);
     request.set_range_count(job.request().range_count());
     request.set_range_size_bytes(job.request().range_size_bytes());
-  } else {
-    RS_RETURN_IF_ERROR(submission.inputs.status());
+    proto::set_record_format(proto::make_record_format(job.request()), request);
   }
   // A sealed job has a valid plan, and has failed only for lack of larger workers.
   const bool discards_plan = !has_same_ranges(request, job.request()) ||
@@ -447,14 +506,13 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   // Only an unsealed job claims. A stale leader may have replaced the claim of a stopped one.
   const bool needs_claim = request.has_dataset() || job.request().has_dataset();
   if (!is_running) dispatcher_.queue_job(job);
-  update_request(job, std::move(request), deadline_unix_ms, discards_plan);
-  const std::set<std::string> retried_urls = find_retried_urls(job, *files, submission.provenance);
+  replace_request(context_, job, std::move(request), deadline_unix_ms, discards_plan);
   const bool is_unchanged = keeps_files && retried_urls.empty() && difference.is_empty() &&
                             proto::is_sealed(job) && !needs_claim;
   if (!keeps_files) {
     replace_input(context_, job, *std::move(submission.inputs), std::move(submission.provenance),
                   submission.sorted_urls, /*change_count=*/0);
-  } else if (!retried_urls.empty() && submission.inputs.ok()) {
+  } else if (!retried_urls.empty()) {
     retry_bad_files(context_, job, retried_urls, submission);
   } else if (!is_unchanged) {
     update_versions(context_, job, difference, /*change_count=*/0);
@@ -462,18 +520,6 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   if (keeps_files) update_late_files(job, job, submission);
   if (is_running && !is_unchanged) dispatcher_.restart_execution();
   return &job;
-}
-
-void JobAdmission::update_request(const proto::JobRecord& job, proto::JobRequest request,
-                                  int64_t deadline_unix_ms, bool discards_plan) {
-  request.set_stores_sources(job.request().stores_sources());
-  proto::LogRecord record;
-  proto::RequestChange& change = *record.mutable_request_change();
-  change.set_request_tag(proto::compute_request_tag(job, request));
-  *change.mutable_request() = std::move(request);
-  change.set_deadline_unix_ms(deadline_unix_ms);
-  change.set_discards_plan(discards_plan);
-  context_.update_job(job, std::move(record));
 }
 
 Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobRecord& job,
@@ -489,7 +535,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
       (reason == kReasonNoFiles || reason == kReasonNoRecords || reason == kReasonAllSorted)) {
     return submission.inputs.status();
   }
-  if (const std::string_view option = find_weaker_check(job.request(), request); !option.empty()) {
+  if (const std::string_view option = find_weaker_check(job, request); !option.empty()) {
     return make_error(StatusCode::kInvalidArgument,
                       "output={} is in use by job_id={}, which accepts more input because it "
                       "differs in {}: pass the same, or cancel that job",
@@ -508,6 +554,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
   const bool is_stopped = proto::is_stopped(job.state());
   submission.needs_confirmation =
       (is_stopped || request.stops_with_client()) && !compare_input(job, submission).empty();
+  submission.has_other_selection = !has_same_fields(job.request(), request, FieldEffect::kListing);
   const int64_t deadline_unix_ms = is_stopped || job.deadline_unix_ms() == 0
                                        ? request.deadline_unix_ms()
                                        : job.deadline_unix_ms();
@@ -522,7 +569,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
     if (sets_run_storage) updated.set_run_storage_url(request.run_storage_url());
     if (adds_count) updated.set_expected_record_count(request.expected_record_count());
     updated.set_priority(request.priority());
-    update_request(job, std::move(updated), deadline_unix_ms, /*discards_plan=*/false);
+    replace_request(context_, job, std::move(updated), deadline_unix_ms, /*discards_plan=*/false);
   }
   if (is_stopped) dispatcher_.queue_job(job);
   return &job;
@@ -545,6 +592,13 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
         "compression or --duplicate-files, or other --unique, --keep or --duplicate-records; "
         "nothing is overwritten",
         output_url, published.job_id());
+  }
+  if (const std::string_view option = find_weaker_check(published, submission.request);
+      is_compared && !option.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} holds the result of job_id={}, which has accepted more input "
+                      "because it differs in {}: pass the same, or choose another output",
+                      output_url, published.job_id(), option);
   }
   if (is_compared && (get_listed_files(submission) == nullptr || !submission.is_listing_complete)) {
     return submission.inputs.status();
@@ -622,22 +676,15 @@ void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::J
   if (files == nullptr || !submission.is_listing_complete || is_committing) return;
   proto::LogRecord record;
   proto::LateFiles& update = *record.mutable_late_files();
-  // The listing leaves out the bad files that the request allows, but no output holds them either.
-  std::vector<proto::InputFile> bad_files;
-  for (const proto::BadFile& file : submission.provenance.bad_files()) {
-    bad_files.emplace_back().set_url(file.url());
-  }
-  for (std::string& url : proto::find_late_urls(pinned, *files))
-    update.add_late_files(std::move(url));
-  if (!bad_files.empty()) {
-    for (std::string& url : proto::find_late_urls(pinned, bad_files))
-      update.add_late_files(std::move(url));
-  }
+  for (std::string& url : list_late_urls(pinned, submission)) update.add_late_files(std::move(url));
   if (compare_input(pinned, submission).empty()) {
     update.set_input_warning(submission.input_warning);
   } else {
     update.set_input_warning(job.input_warning());
     *update.mutable_changed_files() = job.changed_files();
+  }
+  if (pinned.state() == proto::SUCCEEDED) {
+    keep_inherited_entries(pinned, submission.provenance.inherited_lists(), update);
   }
   if (update.input_warning() != job.input_warning() ||
       update.changed_files_size() != job.changed_files_size() ||

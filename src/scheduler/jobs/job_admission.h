@@ -28,8 +28,6 @@ class JobAdmission {
   // Gives the job the submission's input and request.
   Result<const proto::JobRecord*> continue_job(const proto::JobRecord& job, Submission& submission);
   Result<const proto::JobRecord*> replace_job(const proto::JobRecord& job, Submission& submission);
-  void update_request(const proto::JobRecord& job, proto::JobRequest request,
-                      int64_t deadline_unix_ms, bool discards_plan);
   const proto::JobRecord* create_job(Submission& submission, const proto::JobRecord* previous);
   void update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
                          const Submission& submission);

@@ -5,11 +5,73 @@
 #include <algorithm>
 #include <set>
 
+#include "input/file_names.h"
+#include "partition/identity_hash.h"
+#include "proto/input_file.h"
+#include "proto/job_history.h"
+#include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
+#include "proto/record_sizes.h"
+#include "text/text_schema.h"
+
 namespace rangesort::scheduler {
 namespace {
 
 using enum FieldEffect;
+using Job = const proto::JobRecord&;
+using Request = const proto::JobRequest&;
 using Options = const proto::InputOptions&;
+
+bool is_finished(Job job) { return job.state() == proto::SUCCEEDED; }
+
+// An unfinished job may still take any file.
+bool may_have_file(Job job, const auto& predicate) {
+  const proto::PinnedInputs inputs(job);
+  return !is_finished(job) || std::ranges::any_of(inputs.get_files(), [&](const auto& file) {
+    return !proto::is_empty_file(file) && predicate(file);
+  });
+}
+
+template <auto get_patterns, auto is_matched>
+bool has_more_patterns(Job job, Request requested) {
+  Options options = job.request().input_options();
+  return !includes_values(get_patterns(requested.input_options()), get_patterns(options)) &&
+         may_have_file(job, [&](const proto::InputFile& file) {
+           return is_matched(options, file.url()) &&
+                  !is_matched(requested.input_options(), file.url());
+         });
+}
+
+const auto& get_include_patterns(Options options) { return options.include_patterns(); }
+const auto& get_overlap_patterns(Options options) { return options.overlap_patterns(); }
+
+bool has_fewer_checksums(Job job, Request requested) {
+  return requested.input_options().requires_checksums() &&
+         !job.request().input_options().requires_checksums() &&
+         may_have_file(job, [](const proto::InputFile& file) {
+           return file.expected_hashes().empty() && file.sorted_output_url().empty();
+         });
+}
+
+bool has_more_bad_files(Job job, Request requested) {
+  const uint64_t count = is_finished(job) ? job.provenance().bad_files().size()
+                                          : job.request().input_options().max_bad_file_count();
+  return count > requested.input_options().max_bad_file_count();
+}
+
+bool has_more_bad_records(Job job, Request requested) {
+  const uint64_t count = is_finished(job) ? job.record_counts().rejected_count()
+                                          : job.request().input_options().max_bad_record_count();
+  return count > requested.input_options().max_bad_record_count();
+}
+
+// Until then, the command's own listing decides.
+bool is_empty_result(Job job, Request requested) {
+  const proto::RecordCounts& counts = job.record_counts();
+  const bool is_empty =
+      job.has_record_counts() ? counts.record_count() == 0 : job.input_bytes() == 0;
+  return is_finished(job) && is_empty && !requested.allow_empty();
+}
 
 constexpr RequestField kRequestFields[] = {
     {"key", kRuns},
@@ -32,32 +94,20 @@ constexpr RequestField kRequestFields[] = {
     {"input_options.transient_exclude_patterns", kListing},
     {"input_options.duplicate_files", kListing},
     {"input_options.include_patterns", kListing, "--include",
-     [](Options running, Options requested) {
-       return !includes_values(requested.include_patterns(), running.include_patterns());
-     }},
+     has_more_patterns<get_include_patterns, input::is_included>},
     {"input_options.overlap_patterns", kListing, "--allow-overlap",
-     [](Options running, Options requested) {
-       return !includes_values(requested.overlap_patterns(), running.overlap_patterns());
-     }},
-    {"input_options.requires_checksums", kListing, "--require-checksums",
-     [](Options running, Options requested) {
-       return requested.requires_checksums() && !running.requires_checksums();
-     }},
+     has_more_patterns<get_overlap_patterns, input::allows_overlap>},
+    {"input_options.requires_checksums", kListing, "--require-checksums", has_fewer_checksums},
+    {"input_options.max_bad_record_count", kListing, "--max-bad-records", has_more_bad_records},
+
+    {"input_options.max_bad_file_count", kLimit, "--max-bad-files", has_more_bad_files},
+    {"allow_empty", kLimit, "--allow-empty", is_empty_result},
 
     {"dataset", kClaim},
 
-    // The job's bad files and its record count are compared with these limits themselves.
-    {"input_options.max_bad_file_count", kNothing, "--max-bad-files",
-     [](Options running, Options requested) {
-       return running.max_bad_file_count() > requested.max_bad_file_count();
-     }},
-    {"input_options.max_bad_record_count", kNothing, "--max-bad-records",
-     [](Options running, Options requested) {
-       return running.max_bad_record_count() > requested.max_bad_record_count();
-     }},
-    {"expected_record_count", kNothing},
-    {"allow_empty", kNothing},
-    {"output_url", kNothing},  // It selects the job.
+    {"expected_record_count", kNothing},  // Each command compares it with the job's count.
+    {"requested_text_format", kNothing},  // text_format is its effect.
+    {"output_url", kNothing},             // It selects the job.
     {"prefix_urls", kNothing},
     {"stable", kNothing},  // Every sort is stable.
     {"columns", kNothing},
@@ -68,7 +118,17 @@ constexpr RequestField kRequestFields[] = {
     {"run_storage_url", kNothing},
     {"prepare", kNothing},
     {"priority", kNothing},
+    {"input_warnings", kNothing},
 };
+
+uint64_t hash_request(proto::JobRequest request, uint64_t input_urls_hash) {
+  request.clear_input_urls();  // A released job has only their hash.
+  partition::IdentityHash hash(input_urls_hash);
+  for (const FieldEffect effect : {kRanges, kListing, kLimit}) {
+    hash.add_bytes(serialize_fields(request, effect));
+  }
+  return hash.add_bytes(proto::get_framing(request).SerializeAsString()).get_hash();
+}
 
 }  // namespace
 
@@ -90,15 +150,30 @@ bool has_same_fields(const proto::JobRequest& left, const proto::JobRequest& rig
   return serialize_fields(left, effect) == serialize_fields(right, effect);
 }
 
-std::string_view find_weaker_check(const proto::JobRequest& running,
+bool has_same_runs(const proto::JobRecord& job, proto::JobRequest request) {
+  const proto::JobRequest& known = job.request();
+  request.set_stores_sources(known.stores_sources());
+  if (request.has_text_format() &&
+      text::can_take_format(known.text_format(), proto::make_record_format(request))) {
+    *request.mutable_text_format() = known.text_format();
+  }
+  return has_same_fields(known, request, kRuns);
+}
+
+std::string_view find_weaker_check(const proto::JobRecord& job,
                                    const proto::JobRequest& requested) {
   for (const RequestField& field : kRequestFields) {
-    if (field.accepts_more != nullptr &&
-        field.accepts_more(running.input_options(), requested.input_options())) {
+    if (field.accepts_more != nullptr && field.accepts_more(job, requested)) {
       return field.option_name;
     }
   }
   return {};
+}
+
+uint64_t compute_request_tag(const proto::JobRecord& job, const proto::JobRequest& request) {
+  const uint64_t hash = hash_request(request, proto::hash_input_urls(request));
+  return hash == hash_request(job.request(), proto::hash_input_urls(job)) ? job.request_tag()
+                                                                          : hash;
 }
 
 bool includes_values(const google::protobuf::RepeatedPtrField<std::string>& values,

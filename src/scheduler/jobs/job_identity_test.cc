@@ -4,10 +4,31 @@
 
 #include <vector>
 
+#include "proto/job_history.h"
 #include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::scheduler {
 namespace {
+
+proto::JobRecord make_job(const proto::JobRequest& request) {
+  proto::JobRecord job;
+  *job.mutable_request() = request;
+  return job;
+}
+
+TEST(JobIdentityTest, RequestTagIgnoresThatTheHistoryHasDroppedTheInputUrls) {
+  proto::JobRequest request;
+  request.add_input_urls("/input");
+  proto::PersistentState state;
+  proto::JobRecord& job = *state.add_jobs() = make_job(request);
+  job.set_released(true);
+  proto::trim_job_history(state);
+  ASSERT_TRUE(job.request().input_urls().empty());
+  EXPECT_EQ(compute_request_tag(job, request), 0);
+  request.add_input_urls("/other");
+  EXPECT_NE(compute_request_tag(job, request), 0);
+}
 
 TEST(JobIdentityTest, EachRequestFieldHasOneEffect) {
   std::vector<std::string> expected_paths;
@@ -60,8 +81,19 @@ TEST(JobIdentityTest, OnlyALessStrictJobHasAWeakerCheck) {
   for (const auto& [relax_options, expected_option] : test_cases) {
     proto::JobRequest relaxed = strict;
     relax_options(*relaxed.mutable_input_options());
-    EXPECT_EQ(find_weaker_check(relaxed, strict), expected_option);
-    EXPECT_EQ(find_weaker_check(strict, relaxed), "");
+    EXPECT_EQ(find_weaker_check(make_job(relaxed), strict), expected_option);
+    EXPECT_EQ(find_weaker_check(make_job(strict), relaxed), "");
+    proto::JobRecord finished = make_job(relaxed);
+    finished.set_state(proto::SUCCEEDED);
+    EXPECT_EQ(find_weaker_check(finished, strict), "--allow-empty");
+    proto::InputFile file;
+    file.set_url("/input/a.dat");
+    file.set_size_bytes(100);
+    if (relaxed.input_options().requires_checksums()) file.add_expected_hashes("hash");
+    proto::set_pinned_inputs(finished, {file});
+    if (relaxed.input_options().max_bad_file_count() > 0)
+      finished.mutable_provenance()->add_bad_files();
+    EXPECT_EQ(find_weaker_check(finished, strict), expected_option);
   }
 }
 

@@ -47,8 +47,15 @@ proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& 
   return task;
 }
 
-uint64_t compute_map_hash(uint64_t split_id, uint64_t version_hash) {
-  return partition::IdentityHash(split_id).add_values({version_hash}).get_hash();
+uint64_t compute_map_hash(const proto::JobRequest& request, uint64_t split_id,
+                          uint64_t version_hash) {
+  partition::IdentityHash hash(split_id);
+  // A continued job may change these two, on which a map's failure depends.
+  if (request.has_text_format()) {
+    hash.add_values(
+        {request.input_options().max_bad_record_count(), request.text_format().column_count()});
+  }
+  return hash.add_values({version_hash}).get_hash();
 }
 
 bool needs_run_compression(const Context& context, const Cluster& cluster,

@@ -14,7 +14,8 @@ std::shared_ptr<const proto::CoordinatorMessage> create_context_message(const pr
 proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& split,
                                partition::Extents extents);
 // Identifies a map across executions and epochs.
-uint64_t compute_map_hash(uint64_t split_id, uint64_t version_hash);
+uint64_t compute_map_hash(const proto::JobRequest& request, uint64_t split_id,
+                          uint64_t version_hash);
 bool needs_run_compression(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job);
 

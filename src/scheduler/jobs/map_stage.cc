@@ -117,7 +117,7 @@ const std::vector<RunName>& MapStage::get_missing_names(uint32_t task_index) con
 
 uint64_t MapStage::compute_task_hash(uint32_t index) const {
   const RunCatalog::Entry& entry = catalog_.get_entry(index);
-  return compute_map_hash(entry.split.id(), entry.version_hash);
+  return compute_map_hash(job_.job.request(), entry.split.id(), entry.version_hash);
 }
 
 std::optional<uint32_t> MapStage::find_task(const proto::Attempt& identity) const {
@@ -521,7 +521,7 @@ bool MapStage::try_halve_splits() {
     }
   }
   if (split_ids.empty() || scratch.total_bytes < waiting_bytes) return false;
-  halve_splits(job_.context, job, split_ids);
+  halve_splits(job_.context, job, split_ids, "their runs fit on no worker");
   job_.needs_restart = true;
   return true;
 }

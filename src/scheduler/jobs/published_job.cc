@@ -1,6 +1,7 @@
 #include "scheduler/jobs/published_job.h"
 
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/job_identity.h"
 
 namespace rangesort::scheduler {
 
@@ -15,7 +16,7 @@ proto::JobRecord merge_published_job(proto::JobRecord record, const proto::JobRe
     *request.mutable_deduplication() = published.request().deduplication();
   }
   request.set_prepare(false);
-  record.set_request_tag(proto::compute_request_tag(record, request));
+  record.set_request_tag(compute_request_tag(record, request));
   *record.mutable_request() = std::move(request);
   *record.mutable_provenance() = published.provenance();
   *record.mutable_late_files() = published.late_files();

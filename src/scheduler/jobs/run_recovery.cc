@@ -132,7 +132,8 @@ void RunRecovery::try_divide_split(uint32_t split_index) {
       maps_.get_arena_failures().contains(split_index)) {
     return;
   }
-  const uint64_t split_hash = compute_map_hash(entry.split.id(), entry.version_hash);
+  const uint64_t split_hash =
+      compute_map_hash(job_.job.request(), entry.split.id(), entry.version_hash);
   for (Segment& segment : divide_split(job_.job.mapped_splits().at(entry.split.id()),
                                        catalog_.get_extents(split_index).size(), *division.starts,
                                        job_.format.get_unit_size())) {

@@ -144,10 +144,10 @@ void RunRelocation::create_tasks(const proto::JobRecord& job) {
                                  .kind = proto::MAP_TASK,
                                  .memory = {job.plan().slot_bytes()},
                                  .fill_task =
-                                     [this](proto::Task& task) {
+                                     [this, request = job.request()](proto::Task& task) {
                                        const proto::MapTask& map = maps_[task.attempt().index()];
-                                       task.mutable_attempt()->set_task_hash(
-                                           compute_map_hash(map.split_id(), map.version_hash()));
+                                       task.mutable_attempt()->set_task_hash(compute_map_hash(
+                                           request, map.split_id(), map.version_hash()));
                                        *task.mutable_map() = map;
                                      },
                                  .rate_worker =

@@ -1,10 +1,12 @@
 #include "scheduler/jobs/text_checks.h"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "input/text_reader.h"
-#include "partition/external_runs.h"
 #include "proto/job_error.h"
+#include "proto/pinned_inputs.h"
 #include "proto/record_sizes.h"
 #include "proto/text_parts.h"
 
@@ -20,6 +22,33 @@ proto::JobError create_malformed_error(const std::string& url, std::string_view 
 }
 
 }  // namespace
+
+std::vector<proto::BadFile> find_files_above_limits(const proto::JobRecord& job) {
+  std::vector<proto::BadFile> files;
+  const auto has_rejections = [](const auto& entry) { return entry.second.rejected_count() > 0; };
+  if (std::none_of(job.mapped_splits().begin(), job.mapped_splits().end(), has_rejections))
+    return files;
+  std::string url;
+  std::optional<input::RejectionLimits> limits;  // Absent once the file at `url` is bad.
+  proto::visit_text_parts(
+      job, [&](const proto::InputFile& file, const proto::TextPart& part, uint64_t first_line) {
+        if (std::exchange(url, file.url()) != file.url()) {
+          limits.emplace(job.request().input_options().max_bad_record_count());
+        }
+        for (proto::BadRecord record : part.rejected_records()) {
+          if (!limits) return;
+          if (limits->try_add_record(record, record.content().size())) continue;
+          limits.reset();
+          const proto::JobError error =
+              create_malformed_error(url, input::describe_bad_record(record, first_line));
+          proto::BadFile& bad_file = files.emplace_back();
+          bad_file.set_url(url);
+          bad_file.set_code(error.code());
+          bad_file.set_message(error.message());
+        }
+      });
+  return files;
+}
 
 std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
                                                 const proto::RecordCounts& counts) {
@@ -53,9 +82,14 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
                                                      counts.rejected_count(), limit));
         }
       });
-  // A dataset's job may have only a few late records. An external run was sorted by this key.
+  // A dataset's job may have only a few late records. An earlier output has shown that its key is
+  // right, whether it is merged or mapped. Release 2.0 marked only the merged ones.
+  const auto has_job_key = [](const proto::InputFile& file) {
+    return file.has_job_key() || file.has_sorted_range();
+  };
+  const proto::PinnedInputs inputs(job);
   if (error || counts.record_count() == 0 || request.has_dataset() ||
-      !partition::list_external_runs(job).empty()) {
+      std::ranges::any_of(inputs.get_files(), has_job_key)) {
     return error;
   }
   const text::TextFormat format =

@@ -1,10 +1,15 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "proto/state.pb.h"
 
 namespace rangesort::scheduler {
+
+// Returns the files whose parts together exceed input::RejectionLimits. Requires: as
+// proto::visit_text_parts, if the job is one of text.
+std::vector<proto::BadFile> find_files_above_limits(const proto::JobRecord& job);
 
 // Returns why a job of text must not be sealed with `counts`: it has rejected too many records, or
 // no record has one of the key's fields. Requires: as proto::visit_text_parts.

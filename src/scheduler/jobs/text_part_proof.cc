@@ -16,7 +16,12 @@ void TextPartProof::advance(MapStage& maps) {
   if (std::exchange(checked_counts_, counts) == counts) return;
   FailuresBySplitId failures;
   std::set<uint32_t> failed_indexes;
+  std::set<uint64_t> divided_ids;
   for (const auto& [index, failure] : maps.get_input_failures()) {
+    if (failure.text_part().needs_own_map()) {
+      divided_ids.insert(maps.get_split(index).id());
+      continue;
+    }
     failures[maps.get_split(index).id()] = &failure;
     failed_indexes.insert(maps.get_split(index).first_file_index());
   }
@@ -42,8 +47,11 @@ void TextPartProof::advance(MapStage& maps) {
     checked_counts_.reset();
     return advance(maps);
   }
-  if (!has_read_all || start_offsets.empty()) return;
-  restart_text_parts(job_.context, job_.job, start_offsets);
+  if (!has_read_all || (start_offsets.empty() && divided_ids.empty())) return;
+  if (!start_offsets.empty()) restart_text_parts(job_.context, job_.job, start_offsets);
+  if (!divided_ids.empty()) {
+    halve_splits(job_.context, job_.job, divided_ids, "their bad records exceed one result");
+  }
   job_.needs_restart = true;
 }
 

@@ -17,7 +17,8 @@ class TextPartProof {
   explicit TextPartProof(ExecutionContext& job) : job_(job) {}
 
   // A defect in a proved part makes its file bad at once, and ends the file's other maps. Once all
-  // splits are read, replaces those that started wrongly, and sets needs_restart.
+  // splits are read, replaces those that started wrongly, halves those whose files have too many
+  // bad records together, and sets needs_restart.
   void advance(MapStage& maps);
 
  private:
