@@ -38,7 +38,9 @@ std::vector<std::string> list_input_steps(const proto::JobStatus& job) {
   }
   if (!job.omitted_files().empty()) steps.emplace_back("repair the omitted files");
   if (lacks_files) {
-    steps.emplace_back("sort this output and the missing files together into a new output");
+    steps.emplace_back(
+        "sort this output and the missing files together into a new output, naming each file in "
+        "--input");
   }
   if (!job.changed_files().empty()) {
     steps.emplace_back("to include the changed files, sort the whole input into a new output");
