@@ -1,9 +1,12 @@
-"""Files and changes that a dataset misses."""
+"""Open bugs of datasets."""
 
 import shutil
+import subprocess
 
-from support.datasets import Dataset
+from support.datasets import RETRACT, Dataset
 from support.known_bug import expect_bug, mark_known_bug
+from support.records import KEY, make_records
+from support.releases import get_release_program
 
 
 @mark_known_bug(786)
@@ -48,3 +51,60 @@ def test_exports_of_two_nights_are_read_together_after_the_dataset_is_deleted(cl
     result = cluster.run_command("read", *urls, expected_status=None)
     with expect_bug():
         assert result.returncode == 0
+
+
+@mark_known_bug(612)
+def test_change_feed_of_a_large_key_has_no_unchanged_record(cluster):
+    cluster.start(1, memory="256MiB")
+    dataset = Dataset(cluster)
+    records = make_records(1_500_000, parcel_count=1, time_count=1)
+    dataset.deliver_file("night/a.dat", records)
+    dataset.run_sync()
+    version = dataset.get_version()
+    records[:-10, -1] ^= 1
+    dataset.deliver_file("night/a.dat", records)
+    dataset.run_sync("--changed-files", "replace")
+    inserted = dataset.run_read("--since", version, "--changes", "insert").stdout
+    with expect_bug():
+        assert len(inserted) == records[:-10].size
+
+
+@mark_known_bug(680)
+def test_damaged_source_table_is_no_obstacle_to_the_next_night(cluster, storage):
+    dataset = Dataset(cluster)
+    dataset.deliver_file("2027-03-01/a.dat")
+    dataset.run_sync()
+    [path] = storage.root.glob("sorted/_dataset/sources/*.table")
+    path.write_bytes(bytes(path.stat().st_size))
+    dataset.deliver_file("2027-03-02/a.dat")
+    dataset.run_sync(expected_status=None)
+    with expect_bug():
+        assert "2027-03-02" in dataset.list_outputs()
+
+
+@mark_known_bug(740)
+def test_output_of_release_1_0_is_compacted(cluster):
+    dataset = Dataset(cluster, *RETRACT)
+    dataset.deliver_file("night/a.dat")
+    subprocess.run([get_release_program("1.0"), "sort", "--input", dataset.get_file_url("night"),
+                    "--output", f"{dataset.url}/night", "--key", KEY, "--stable", "--workers", "1"],
+                   env=cluster.environment, check=True)
+    dataset.run_command("init")
+    dataset.deliver_file("night/b.dat")
+    dataset.run_sync()
+    dataset.run_command("compact", "--workers", 1, expected_status=None)
+    with expect_bug():
+        assert len(dataset.get_status()["partitions"][0]["outputs"]) == 1
+
+
+@mark_known_bug(781)
+def test_vacuum_deletes_old_checkpoints(cluster, storage):
+    dataset = Dataset(cluster)
+    dataset.deliver_file("night/a.dat")
+    dataset.run_sync()
+    for _ in range(500):
+        dataset.run_command("tag", "billed")
+    assert dataset.get_version() > 500
+    dataset.run_command("vacuum", "--retention", "0s")
+    with expect_bug():
+        assert len(storage.list_files("sorted/_dataset/checkpoints")) < 5

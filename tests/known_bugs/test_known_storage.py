@@ -1,6 +1,7 @@
-"""Storage that replaces writes or hides files, and a downgrade."""
+"""Faulty stores and mounts, their settings, and a downgrade."""
 
 import contextlib
+import itertools
 import subprocess
 
 import pytest
@@ -12,6 +13,7 @@ from support.namespace import Namespace
 from support.process import Process, wait_until
 from support.records import create_job, make_records
 from support.releases import get_release_program
+from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -63,3 +65,32 @@ def test_cache_beneath_another_mount_hides_no_file(cluster, storage):
     status = cluster.run_job(job, expected_status=None)
     with expect_bug():
         assert status["error"] or status["input_bytes"] == job.records.size
+
+
+@mark_known_bug(720)
+@on_s3
+def test_output_is_read_through_a_gateway_with_its_own_404_page(cluster, storage, minio_server):
+    def replace_404(request):
+        reply = request.fetch_reply()
+        request.send_reply(Reply(404, b"<html>Not Found</html>") if reply.status == 404 else reply)
+
+    job = create_job(storage, make_records(1000))
+    cluster.run_command("sort", *job.get_options(), "--workers", 1)
+    insert_s3_proxy(cluster, minio_server).add_rule("", itertools.repeat(replace_404))
+    cluster.shorten_retry_period()
+    result = cluster.run_command("read", storage.get_url("output"), expected_status=None)
+    with expect_bug():
+        assert result.returncode == 0
+
+
+@mark_known_bug(768)
+@on_s3
+def test_retry_setting_of_aws_is_applied(cluster, storage, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    rule = proxy.add_rule("_manifest.json", itertools.repeat(make_error_action(503, "SlowDown")))
+    cluster.shorten_retry_period()
+    result = cluster.run_command("read", storage.get_url("output"), expected_status=None,
+                                 environment={"AWS_MAX_ATTEMPTS": "1"})
+    assert result.returncode != 0 and rule.match_count > 0
+    with expect_bug():
+        assert "is not applied" not in result.stderr

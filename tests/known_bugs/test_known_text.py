@@ -1,0 +1,42 @@
+"""Bounds and messages that text input breaks."""
+
+import json
+import random
+
+from support.known_bug import expect_bug, mark_known_bug
+
+
+def sort_csv(cluster, rows, *options, expected_status=0):
+    """Returns the job's status and the command's messages."""
+    storage = cluster.storage
+    storage.write_file("input/a.csv", b"key,value\n" + b"".join(rows))
+    result = cluster.run_command(
+        "sort", "--input", storage.get_url("input"), "--output", storage.get_url("output"),
+        "--workers", 1, "--json", *options, expected_status=expected_status)
+    return json.loads(result.stdout), result.stderr
+
+
+@mark_known_bug(700)
+def test_keys_that_agree_in_1_kib_give_balanced_ranges(cluster, storage):
+    sort_csv(cluster, [b"%s%05d,1\n" % (b"k" * 1100, index) for index in range(20_000)], "--key",
+             "key", "--ranges", 2)
+    sizes = [path.stat().st_size for path in storage.root.glob("output/part-*")]
+    with expect_bug():
+        assert max(sizes) <= 1.1 * sum(sizes) / 2
+
+
+@mark_known_bug(762)
+def test_advice_for_one_bad_record_names_its_limit(cluster):
+    rows = [b"%d,1\n" % index for index in range(1000)]
+    status, messages = sort_csv(cluster, [*rows, b"x,1\n"], "--key", "key:int", expected_status=1)
+    with expect_bug():
+        assert "--max-bad-records" in messages + json.dumps(status)
+
+
+@mark_known_bug(779)
+def test_runs_store_a_text_key_once(cluster):
+    generator = random.Random(1)
+    rows = [b"%s,1\n" % generator.randbytes(20).hex().encode() for _ in range(200_000)]
+    status, _ = sort_csv(cluster, rows, "--key", "key")
+    with expect_bug():
+        assert status["shuffle_bytes"] < 1.2 * status["input_bytes"]
