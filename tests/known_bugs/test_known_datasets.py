@@ -61,12 +61,12 @@ def test_change_feed_of_a_large_key_has_no_unchanged_record(cluster):
     dataset.deliver_file("night/a.dat", records)
     dataset.run_sync()
     version = dataset.get_version()
-    records[:-10, -1] ^= 1
-    dataset.deliver_file("night/a.dat", records)
+    records[10:-10, -1] ^= 1
+    dataset.deliver_file("night/a.dat", records[::-1])
     dataset.run_sync("--changed-files", "replace")
     inserted = dataset.run_read("--since", version, "--changes", "insert").stdout
     with expect_bug():
-        assert len(inserted) == records[:-10].size
+        assert len(inserted) == records[10:-10].size
 
 
 @mark_known_bug(680)
