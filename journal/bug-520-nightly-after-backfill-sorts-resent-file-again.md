@@ -1,14 +1,26 @@
 # Bug 520: nightly after backfill sorts resent file again
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Series and order of partitions
-
-Known issue: After an undated first partition such as `backfill`, the nightly command starts another series and sorts a resent file again with status 0.
-
 Found in release 2.0 by the model tester "dataset-leads".
+
+## Symptom
+
+After an undated first partition such as `backfill`, the nightly command starts another series and sorts a resent file again with status 0.
+
+## Cause
+
+`{date}` did not match `backfill`, so the command started another series.
+
+## Fix
+
+`{date}` counts as `{partition}` for a recorded key, and a first partition continues a series that no command has claimed. See [the decision](partition-keys-and-series.md).
+
+## Cost
+
+None.
 
 ## Tests
 

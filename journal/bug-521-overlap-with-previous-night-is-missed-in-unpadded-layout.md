@@ -1,14 +1,26 @@
 # Bug 521: overlap with previous night is missed in unpadded layout
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Series and order of partitions
-
-Known issue: With `{-month}`, the overlap check of 1 October skips 30 September, so a grown copy is sorted twice with status 0.
-
 Found in release 2.0 by the model testers "datasets" and "design".
+
+## Symptom
+
+With `{-month}`, the overlap check of 1 October skips 30 September, so a grown copy is sorted twice with status 0.
+
+## Cause
+
+The nearest partitions were chosen by the bytes of their names.
+
+## Fix
+
+They are chosen by `compare_partitions`, and a partition has its key before its first job.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -1,14 +1,26 @@
 # Bug 525: adopted name blocks all new nights
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Series and order of partitions
-
-Known issue: If an adopted name sorts after the new nights, as `claims` or an unpadded September does, sync reports those nights as `missed` instead of sorting them.
-
 Found in release 2.0 by the model testers "operator" and "dataset-leads".
+
+## Symptom
+
+If an adopted name sorts after the new nights, as `claims` or an unpadded September does, sync reports those nights as `missed` instead of sorting them.
+
+## Cause
+
+One `last_adopted_partition` for all series was compared bytewise.
+
+## Fix
+
+Each adopted partition is marked, and a night is held back only before an adopted member of its own series, by key.
+
+## Cost
+
+None.
 
 ## Tests
 

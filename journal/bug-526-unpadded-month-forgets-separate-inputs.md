@@ -1,14 +1,26 @@
 # Bug 526: unpadded month forgets separate inputs
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Series and order of partitions
-
-Known issue: With `{-month}`, two inputs that September named together are `ambiguous` in October, with status 4.
-
 Found in release 2.0 by the model tester "dataset-leads".
+
+## Symptom
+
+With `{-month}`, two inputs that September named together are `ambiguous` in October, with status 4.
+
+## Cause
+
+`InputDirectories` stopped at the first name after the partition's own.
+
+## Fix
+
+It takes the partitions that `compare_partitions` puts before it.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -1,14 +1,26 @@
 # Bug 527: overdue metric follows last name
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Series and order of partitions
-
-Known issue: If a partition's name sorts after the nights, the metric of the newest partition stops, and the critical overdue alert would fire for good.
-
 Found in release 2.0 by the model tester "operator".
+
+## Symptom
+
+If a partition's name sorts after the nights, the metric of the newest partition stops, and the critical overdue alert would fire for good.
+
+## Cause
+
+The monitor took the last name.
+
+## Fix
+
+It takes the last date, or without dates the latest first commit.
+
+## Cost
+
+Of two series in one root, the one with the newest date hides that the other is overdue.
 
 ## Tests
 

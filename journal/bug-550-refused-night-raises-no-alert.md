@@ -1,14 +1,26 @@
 # Bug 550: refused night raises no alert
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Completeness of a dataset's partitions
-
-Known issue: A night that is refused for having no files raises no alert, as it did in 1.3.
-
 Found in release 2.0 by the model tester "operator".
+
+## Symptom
+
+A night that is refused for having no files raises no alert, as it did in 1.3.
+
+## Cause
+
+The command refused the night without a submission or a log entry.
+
+## Fix
+
+The nightly command records its night before it refuses it, so the night is `missed` and counts in `dataset_incomplete_partitions`.
+
+## Cost
+
+None.
 
 ## Tests
 

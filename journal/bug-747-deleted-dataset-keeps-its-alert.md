@@ -6,6 +6,8 @@ Class: broken promise
 
 Cause: Alerts
 
-Known issue: A deleted dataset keeps an alert that cannot be dismissed, and its old green rows.
+Known issue: A deleted dataset keeps its alert for seven days after its last job, and only the alert manager can silence it.
 
 Found in release 2.0 by the model tester "page".
+
+The rows of an unreadable dataset are no longer shown. The alert stays: a deleted root and one beneath a lost mount look the same to the coordinator, and a command that dismisses it would be a new feature.

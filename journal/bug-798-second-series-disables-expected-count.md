@@ -1,14 +1,26 @@
 # Bug 798: second series disables expected count
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Series and order of partitions
-
-Known issue: With a second series, `--expect-records` is checked against that series, and a short night is committed.
-
 Found in release 2.0 by the model tester "ledger-finds".
+
+## Symptom
+
+With a second series, `--expect-records` is checked against that series, and a short night is committed.
+
+## Cause
+
+`{partition}` matched the other series' names, whose last became the newest partition.
+
+## Fix
+
+A partition belongs to a command only if `--output` formats its recorded key to its name. See [the decision](partition-keys-and-series.md).
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -269,10 +269,7 @@ Result<ExitStatus> run_sync(const CommandOptions& options) {
   }
   RS_ASSIGN_OR_RETURN(const auto output,
                       sync::PathTemplate::parse("--output", sync.job.output_url));
-  RS_ASSIGN_OR_RETURN(sync.root_url,
-                      client::resolve_url_option("--output", output.get_directory()));
-  sync.name_template = output.get_relative_text();
-  while (sync.name_template.ends_with('/')) sync.name_template.pop_back();
+  RS_RETURN_IF_ERROR(sync::derive_sync_layout(output, sync));
   if (options.watch_interval) {
     RS_RETURN_IF_ERROR(watch_dataset(std::move(sync), *options.watch_interval, options, stop));
     return ExitStatus::kSuccess;

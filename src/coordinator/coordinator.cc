@@ -111,8 +111,7 @@ class Server {
                         monitoring::load_http_token(options_.http_token_file, secret));
     const monitoring::SnapshotSource source = [this](const monitoring::SnapshotQuery& query) {
       std::optional<monitoring::ClusterSnapshot> snapshot = loop_.request_snapshot(query);
-      if (snapshot && query.includes_jobs)
-        dataset_monitor_.update_summaries(snapshot->datasets, snapshot->unix_ms);
+      if (snapshot && query.includes_jobs) dataset_monitor_.update_snapshot(*snapshot);
       return snapshot;
     };
     RS_ASSIGN_OR_RETURN(

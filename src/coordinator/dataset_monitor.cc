@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "dataset/lease.h"
 #include "dataset/log.h"
 #include "dataset/name_patterns.h"
+#include "dataset/partition_order.h"
 #include "dataset/partition_status.h"
 #include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
 #include "proto/persistent_state.h"
+#include "storage/url.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -20,6 +23,9 @@ constexpr milliseconds kMinReadInterval = std::chrono::seconds(1);
 // Reads take at most a tenth of the time.
 constexpr int kIntervalToDurationRatio = 10;
 constexpr std::chrono::seconds kReadTimeout{60};
+// A request waits this long for the reads that replace summaries which are older than kMaxAge.
+constexpr milliseconds kMaxWait = std::chrono::seconds(1);
+constexpr milliseconds kMaxAge = std::chrono::seconds(5);
 // Until an unreadable dataset counts as deleted for good.
 constexpr milliseconds kUnreadableRetention = std::chrono::days(7);
 constexpr milliseconds kDefaultExpectedInterval = std::chrono::days(1);
@@ -35,6 +41,18 @@ int64_t find_first_commit_unix_ms(const proto::Partition& partition) {
     unix_ms = std::min(unix_ms, retired.output().commit_unix_ms());
   }
   return unix_ms == INT64_MAX ? 0 : unix_ms;
+}
+
+// Names that are no dates have no order in time.
+int64_t find_last_partition_unix_ms(std::span<const proto::Partition* const> partitions) {
+  int64_t last_unix_ms = 0;
+  for (const proto::Partition* const partition : partitions) {
+    const int64_t unix_ms = find_first_commit_unix_ms(*partition);
+    if (unix_ms == 0) continue;
+    last_unix_ms =
+        dataset::is_date_key(partition->key()) ? unix_ms : std::max(last_unix_ms, unix_ms);
+  }
+  return last_unix_ms;
 }
 
 // Whether it lacks only what its open transaction sorts, and a job or a command works on that.
@@ -59,6 +77,7 @@ std::vector<std::string> list_causes(const proto::Partition& partition) {
 }
 
 Result<DatasetSummary> read_summary(DatasetSummary summary) {
+  summary.read_unix_ms = get_unix_ms();
   RS_ASSIGN_OR_RETURN(const dataset::Log log, dataset::Log::open(summary.url, summary.dataset_id));
   const proto::DatasetSnapshot& snapshot = log.get_snapshot();
   RS_ASSIGN_OR_RETURN(const auto partitions, dataset::select_partitions(snapshot, ""));
@@ -69,15 +88,17 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
   summary.partition_count = partitions.size();
   const int64_t interval_ms = snapshot.settings().expected_interval_ms();
   summary.expected_interval_ms = interval_ms > 0 ? interval_ms : kDefaultExpectedInterval.count();
+  summary.last_partition_unix_ms = find_last_partition_unix_ms(partitions);
   for (size_t index = partitions.size(); index-- > 0;) {
     const proto::Partition& partition = *partitions[index];
-    if (summary.last_partition_unix_ms == 0) {
-      summary.last_partition_unix_ms = find_first_commit_unix_ms(partition);
-    }
     RS_ASSIGN_OR_RETURN(const bool has_transaction, is_sorting(summary, snapshot, partition));
     const bool is_incomplete = !has_transaction && !statuses[index].problems.empty();
     const size_t pending_count = dataset::count_pending_files(partition);
     summary.pending_file_count += pending_count;
+    if (pending_count == 0 && (partition.is_expired() || !partition.pending_files().empty()) &&
+        dataset::find_open_transaction(snapshot, partition.name()) == nullptr) {
+      summary.settled_urls.insert(storage::join_url(summary.url, partition.name()));
+    }
     summary.incomplete_partition_count += is_incomplete;
     if (summary.partitions.size() >= (is_incomplete ? 2 : 1) * kShownPartitionCount) continue;
     summary.partitions.push_back(
@@ -111,40 +132,61 @@ std::vector<DatasetSummary> list_known_datasets(const proto::PersistentState& st
   return datasets;
 }
 
-void DatasetMonitor::update_summaries(std::vector<DatasetSummary>& datasets, int64_t now_unix_ms) {
-  std::vector<DatasetSummary> summaries;
-  for (const DatasetSummary& dataset : datasets) {
+void DatasetMonitor::update_snapshot(monitoring::ClusterSnapshot& snapshot) {
+  std::vector<bool> is_awaited;
+  for (const DatasetSummary& dataset : snapshot.datasets) {
     Entry& entry = entries_[{dataset.url, dataset.dataset_id}];
-    update_entry(dataset, entry);
-    const bool is_recent = now_unix_ms - dataset.last_job_unix_ms < kUnreadableRetention.count();
+    finish_read(dataset, entry, milliseconds(0));
+    const bool is_stale =
+        !entry.summary || get_unix_ms() - entry.summary->read_unix_ms > kMaxAge.count();
+    is_awaited.push_back(start_read_if_due(dataset, entry) && is_stale);
+  }
+  const SteadyTime deadline = get_steady_time() + kMaxWait;
+  std::vector<DatasetSummary> summaries;
+  for (size_t index = 0; index < snapshot.datasets.size(); ++index) {
+    const DatasetSummary& dataset = snapshot.datasets[index];
+    Entry& entry = entries_[{dataset.url, dataset.dataset_id}];
+    if (is_awaited[index]) {
+      const auto timeout = std::chrono::duration_cast<milliseconds>(deadline - get_steady_time());
+      finish_read(dataset, entry, std::max(timeout, milliseconds(0)));
+    }
+    const bool is_recent =
+        snapshot.unix_ms - dataset.last_job_unix_ms < kUnreadableRetention.count();
     if (entry.summary && (entry.summary->error.empty() || is_recent)) {
       summaries.push_back(*entry.summary);
     }
   }
-  datasets = std::move(summaries);
+  snapshot.datasets = std::move(summaries);
+  std::erase_if(snapshot.refusals, [&](const monitoring::Refusal& refusal) {
+    return monitoring::is_output_settled(snapshot.datasets, refusal.output_url);
+  });
 }
 
-void DatasetMonitor::update_entry(const DatasetSummary& dataset, Entry& entry) {
+void DatasetMonitor::finish_read(const DatasetSummary& dataset, Entry& entry,
+                                 milliseconds timeout) {
+  if (!entry.running_read) return;
   const auto record_error = [&](std::string error) {
     if (!entry.summary) entry.summary = dataset;
     entry.summary->error = std::move(error);
+    entry.summary->partitions.clear();
   };
-  if (entry.running_read) {
-    std::optional<Reading> reading = entry.running_read->take_value(milliseconds(0));
-    if (!reading) {
-      if (get_steady_time() - entry.start_time < kReadTimeout) return;
-      return record_error(
-          fmt::format("its storage has not answered after seconds={}", kReadTimeout.count()));
-    }
-    if (reading->summary.ok()) {
-      entry.summary = *std::move(reading->summary);
-    } else {
-      record_error(get_message(reading->summary.status()));
-    }
-    entry.running_read.reset();
-    entry.start_time = reading->next_start_time;
+  std::optional<Reading> reading = entry.running_read->take_value(timeout);
+  if (!reading) {
+    if (get_steady_time() - entry.start_time < kReadTimeout) return;
+    return record_error(
+        fmt::format("its storage has not answered after seconds={}", kReadTimeout.count()));
   }
-  if (get_steady_time() < entry.start_time) return;
+  if (reading->summary.ok()) {
+    entry.summary = *std::move(reading->summary);
+  } else {
+    record_error(get_message(reading->summary.status()));
+  }
+  entry.running_read.reset();
+  entry.start_time = reading->next_start_time;
+}
+
+bool DatasetMonitor::start_read_if_due(const DatasetSummary& dataset, Entry& entry) {
+  if (entry.running_read || get_steady_time() < entry.start_time) return false;
   entry.start_time = get_steady_time();
   threads_.start_thread(
       [dataset, start_time = entry.start_time, result = entry.running_read.emplace()] {
@@ -153,6 +195,7 @@ void DatasetMonitor::update_entry(const DatasetSummary& dataset, Entry& entry) {
         result.set_value({std::move(summary),
                           start_time + std::max<SteadyTime::duration>(interval, kMinReadInterval)});
       });
+  return true;
 }
 
 }  // namespace rangesort::coordinator

@@ -15,13 +15,14 @@ namespace rangesort::coordinator {
 // Returns the members of each dataset that the state has, up to `running_transaction_ids`.
 std::vector<monitoring::DatasetSummary> list_known_datasets(const proto::PersistentState& state);
 
-// Never waits for storage. Not thread-safe. Requires: wait_for_threads returned true before
-// destruction.
+// Waits for storage at most a second at a time. Not thread-safe. Requires: wait_for_threads
+// returned true before destruction.
 class DatasetMonitor {
  public:
-  // Completes the result of list_known_datasets from the last read of each log, and starts the
-  // reads that are due. Removes a dataset whose first read is under way.
-  void update_summaries(std::vector<monitoring::DatasetSummary>& datasets, int64_t now_unix_ms);
+  // Completes `snapshot.datasets`, a result of list_known_datasets, from the last read of each log,
+  // and starts the reads that are due. Removes a dataset whose first read is under way, and the
+  // refusals that a log has settled.
+  void update_snapshot(monitoring::ClusterSnapshot& snapshot);
 
   bool wait_for_threads(std::chrono::milliseconds timeout) {
     return threads_.wait_for_threads(timeout);
@@ -39,7 +40,10 @@ class DatasetMonitor {
     SteadyTime start_time;  // Of the running read, or else of the next.
   };
 
-  void update_entry(const monitoring::DatasetSummary& dataset, Entry& entry);
+  // Returns whether it has started one.
+  bool start_read_if_due(const monitoring::DatasetSummary& dataset, Entry& entry);
+  static void finish_read(const monitoring::DatasetSummary& dataset, Entry& entry,
+                          std::chrono::milliseconds timeout);
 
   BackgroundThreads threads_;
   std::map<std::pair<std::string, std::string>, Entry> entries_;  // By URL and dataset id.

@@ -7,6 +7,7 @@
 #include "base/late_output.h"
 #include "base/refusal_list.h"
 #include "dataset/adoption_builder.h"
+#include "dataset/adoption_series.h"
 #include "dataset/metadata_files.h"
 #include "dataset/snapshot.h"
 #include "storage/url.h"
@@ -54,6 +55,7 @@ class OutputSelector {
         std::max(selects_new ? options_.max_depth : 0, get_partition_depth(head_));
     RS_ASSIGN_OR_RETURN(std::vector<FoundOutput> outputs,
                         find_outputs(root_url_, depth, make_logged_path_predicate(head_)));
+    erase_copies(outputs);
     for (FoundOutput& output : outputs) RS_RETURN_IF_ERROR(add_output(std::move(output)));
     RS_RETURN_IF_ERROR(refusals_.get_status());
     return std::move(outputs_);
@@ -64,6 +66,31 @@ class OutputSelector {
     if (find_partition(head_, name) != nullptr)
       return find_open_transaction(head_, name) == nullptr;
     return options_.is_selected ? options_.is_selected(name) : !head_.has_settings();
+  }
+
+  // Of the copies of an output, the one stays whose name is like the most others, or the shortest.
+  void erase_copies(std::vector<FoundOutput>& outputs) const {
+    const auto get_pattern = [](const FoundOutput& output) {
+      return remove_digits(get_first_output_url(output.path));
+    };
+    std::map<std::string, int> counts_by_pattern;
+    for (const FoundOutput& output : outputs) ++counts_by_pattern[get_pattern(output)];
+    const auto get_rank = [&](const FoundOutput& output) {
+      return std::pair(-counts_by_pattern[get_pattern(output)], output.path.size());
+    };
+    std::map<std::pair<std::string, int64_t>, const FoundOutput*> originals;
+    std::set<std::string> copy_paths;
+    for (const FoundOutput& output : outputs) {
+      if (!output.manifest.ok() || !is_selected(std::string(get_first_output_url(output.path)))) {
+        continue;
+      }
+      const auto [original, is_new] = originals.try_emplace(
+          {output.manifest->job_id, output.manifest->commit_unix_ms}, &output);
+      if (is_new) continue;
+      const bool is_copy = get_rank(output) >= get_rank(*original->second);
+      copy_paths.insert((is_copy ? &output : std::exchange(original->second, &output))->path);
+    }
+    std::erase_if(outputs, [&](const auto& output) { return copy_paths.contains(output.path); });
   }
 
   Status add_output(FoundOutput found) {
@@ -97,8 +124,6 @@ class OutputSelector {
           url));
       return {};
     }
-    // The first name of a copied output stands for it.
-    if (!publications_.emplace(manifest->job_id, manifest->commit_unix_ms).second) return {};
     std::vector<StandaloneOutput>& outputs = outputs_[name];
     Result<StandaloneOutput> output =
         read_standalone_output(url, *std::move(manifest), outputs.empty() ? nullptr : &outputs[0]);
@@ -111,7 +136,6 @@ class OutputSelector {
   const proto::DatasetSnapshot& head_;
   const AdoptionOptions& options_;
   OutputsByPartition outputs_;
-  std::set<std::pair<std::string, int64_t>> publications_;
   RefusalList refusals_;
 };
 
@@ -141,8 +165,6 @@ Result<Log> create_log(const std::string& root_url, const AdoptionOptions& optio
   RS_ASSIGN_OR_RETURN(const auto outputs, OutputSelector(root_url, head, options).select_outputs());
   RS_RETURN_IF_ERROR(prepare_root(root_url));
   *head.mutable_settings() = options.settings;
-  if (!outputs.empty())
-    head.mutable_settings()->set_last_adopted_partition(outputs.rbegin()->first);
   RS_ASSIGN_OR_RETURN(Changes changes, build_adoption(root_url, head, outputs, options.series,
                                                       options.expired_urls));
   return Log::create(root_url, head.settings(), std::move(changes));

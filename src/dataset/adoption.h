@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,7 @@ struct AdoptionOptions {
   // has are always selected. If unset, a new log takes all outputs, and an existing one no others.
   std::function<bool(const std::string& partition_name)> is_selected;
   uint32_t max_depth = kMaxOutputDepth;  // The number of components in a selected name, at most.
-  std::string series;                    // Of the new partitions.
+  std::optional<std::string> series;     // Of the new partitions. If absent, see assign_series.
   proto::DatasetSettings settings = make_default_settings();  // Of a new log.
   // Outputs whose sources count as sorted, but which are not read as part of the dataset.
   std::vector<std::string> expired_urls;

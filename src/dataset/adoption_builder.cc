@@ -8,6 +8,7 @@
 
 #include "base/late_output.h"
 #include "base/upload_name.h"
+#include "dataset/adoption_series.h"
 #include "dataset/output_search.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
@@ -49,12 +50,6 @@ std::vector<PendingFile> list_warnings(const output::Manifest& manifest) {
   return files;
 }
 
-std::string remove_digits(std::string_view text) {
-  std::string letters(text);
-  std::erase_if(letters, absl::ascii_isdigit);
-  return letters;
-}
-
 // Returns a source with the records of the file, or null.
 const KnownSource* find_equal_source(const FileFacts& facts) {
   if (has_previous_content(facts) && facts.previous->state != KnownSource::State::kReplaced) {
@@ -85,7 +80,7 @@ Status check_whole_sources(const StandaloneOutput& output, const proto::SourceTa
 class AdoptionBuilder {
  public:
   AdoptionBuilder(const std::string& root_url, const proto::DatasetSnapshot& head,
-                  const OutputsByPartition& outputs, const std::string& series)
+                  const OutputsByPartition& outputs, const std::optional<std::string>& series)
       : root_url_(root_url), outputs_(outputs), series_(series), snapshot_(head) {
     for (const auto& [name, partition_outputs] : outputs) {
       for (const StandaloneOutput& output : partition_outputs) {
@@ -99,21 +94,16 @@ class AdoptionBuilder {
   }
 
   Result<Changes> build_changes(std::span<const std::string> expired_urls) && {
-    proto::DatasetChange configuration;
-    proto::DatasetSettings& settings = *configuration.mutable_configure() = snapshot_.settings();
+    const std::map<std::string, std::string> assigned_series = assign_series(snapshot_, outputs_);
     for (const auto& [name, outputs] : outputs_) {
       const proto::Partition* const logged = find_partition(snapshot_, name);
-      if (logged == nullptr || !logged->has_request()) {
-        settings.set_last_adopted_partition(std::max(name, settings.last_adopted_partition()));
+      if (logged == nullptr || (logged->outputs().empty() && logged->tables().empty())) {
         proto::Partition partition = make_partition(name);
         *partition.mutable_request() = make_partition_request(outputs);
-        partition.set_series(find_series(name, outputs[0].manifest));
+        partition.set_series(series_.value_or(assigned_series.at(name)));
         RS_RETURN_IF_ERROR(add_to_partition(std::move(partition)));
       }
       for (const StandaloneOutput& output : outputs) RS_RETURN_IF_ERROR(add_output(name, output));
-    }
-    if (settings.last_adopted_partition() != snapshot_.settings().last_adopted_partition()) {
-      RS_RETURN_IF_ERROR(apply_change(std::move(configuration)));
     }
     for (const std::string& url : expired_urls) {
       RS_ASSIGN_OR_RETURN(output::Manifest manifest, output::read_required_manifest(url));
@@ -155,22 +145,6 @@ class AdoptionBuilder {
     proto::Partition partition;
     partition.set_name(name);
     return partition;
-  }
-
-  // One directory may have two series of outputs, which sort the same files by different keys.
-  std::string find_series(const std::string& name, const output::Manifest& manifest) const {
-    if (!series_.empty() || snapshot_.partitions().empty()) return series_;
-    const auto& partitions = snapshot_.partitions();
-    auto found = std::ranges::find_if(partitions, [&](const proto::Partition& other) {
-      return remove_digits(other.name()) == remove_digits(name);
-    });
-    if (found == partitions.end()) {
-      found = std::ranges::find_if(partitions, [&](const proto::Partition& other) {
-        return other.request().key() == manifest.key &&
-               other.request().record_size() == manifest.record_size;
-      });
-    }
-    return found == partitions.end() ? name : found->series();
   }
 
   Status apply_change(proto::DatasetChange change) {
@@ -224,6 +198,7 @@ class AdoptionBuilder {
     }
     RS_RETURN_IF_ERROR(check_whole_sources(output, table));
     RS_RETURN_IF_ERROR(write_table(output, std::move(table), partition));
+    partition.set_is_adopted(true);
     proto::DatasetOutput& entry = *partition.add_outputs();
     entry.set_path(output.url.substr(storage::join_url(root_url_, "").size()));
     entry.set_job_id(output.manifest.job_id);
@@ -250,7 +225,12 @@ class AdoptionBuilder {
       name = fmt::format("{}-expired-{}", base_name, index);
     }
     PartitionView view(root_url_, snapshot_, name);
-    view.partition.set_series(find_series(name, output.manifest));
+    // It keeps all files that another series lacks, since every series recognizes them.
+    std::set<std::string> series;
+    for (const proto::Partition& other : snapshot_.partitions()) {
+      if (!other.outputs().empty()) series.insert(other.series());
+    }
+    if (series.size() == 1) view.partition.set_series(*series.begin());
     RS_ASSIGN_OR_RETURN(const LookupResult lookup,
                         look_up_sources(view, {}, files, {.are_files_sorted = true}));
     proto::SourceTable table;
@@ -398,7 +378,7 @@ class AdoptionBuilder {
 
   const std::string& root_url_;
   const OutputsByPartition& outputs_;
-  const std::string& series_;
+  const std::optional<std::string>& series_;
   proto::DatasetSnapshot snapshot_;  // With `changes_`.
   Changes changes_;
   // By URL. Only for the files that a warning names, and for the skipped copies.
@@ -410,7 +390,8 @@ class AdoptionBuilder {
 }  // namespace
 
 Result<Changes> build_adoption(const std::string& root_url, const proto::DatasetSnapshot& head,
-                               const OutputsByPartition& outputs, const std::string& series,
+                               const OutputsByPartition& outputs,
+                               const std::optional<std::string>& series,
                                std::span<const std::string> expired_urls) {
   if (outputs.empty() && expired_urls.empty()) return Changes();
   return AdoptionBuilder(root_url, head, outputs, series).build_changes(expired_urls);

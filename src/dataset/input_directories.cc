@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/shell_quoting.h"
+#include "dataset/partition_order.h"
 #include "input/file_names.h"
 #include "storage/url.h"
 
@@ -77,7 +78,10 @@ const std::vector<InputDirectories::Membership>& InputDirectories::get_membershi
   size_t set_index = 0;
   const std::string own_name = storage::get_base_name(view_.partition.name());
   for (const proto::Partition& partition : view_.snapshot.partitions()) {
-    if (partition.name() > view_.partition.name()) break;
+    if (std::is_gt(compare_partitions(partition, view_.partition))) {
+      if (set_index++ == original_positions_.size()) original_positions_.emplace_back();
+      continue;
+    }
     if (set_index == original_positions_.size()) {
       add_positions(partition.original_input_urls(), original_positions_.emplace_back());
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "dataset/partition_order.h"
 #include "input/file_names.h"
 #include "storage/url.h"
 
@@ -45,8 +46,8 @@ Result<std::vector<const proto::Partition*>> select_partitions(
     const proto::DatasetSnapshot& snapshot, std::string_view glob) {
   RS_RETURN_IF_ERROR(check_partition_glob(snapshot, glob));
   std::vector<const proto::Partition*> partitions;
-  for (const proto::Partition& partition : snapshot.partitions()) {
-    if (matches_partition(glob, partition.name())) partitions.push_back(&partition);
+  for (const proto::Partition* const partition : list_ordered_partitions(snapshot)) {
+    if (matches_partition(glob, partition->name())) partitions.push_back(partition);
   }
   if (!partitions.empty() || glob.empty()) return partitions;
   return make_error(StatusCode::kInvalidArgument,

@@ -9,6 +9,7 @@
 #include "dataset/name_patterns.h"
 #include "dataset/output_search.h"
 #include "dataset/partition_format.h"
+#include "dataset/partition_order.h"
 #include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
@@ -96,7 +97,8 @@ Result<std::optional<SelectedOutputs>> OutputSelection::select_if(bool selects_a
   SelectedOutputs outputs;
   const proto::Partition* expired_partition = nullptr;
   bool has_match = false;
-  for (const proto::Partition& partition : get_snapshot().partitions()) {
+  for (const proto::Partition* const ordered : list_ordered_partitions(get_snapshot())) {
+    const proto::Partition& partition = *ordered;
     const bool is_whole = is_match(partition, partition.name());
     if (is_whole && partition.is_expired()) {
       expired_partition = &partition;
@@ -130,11 +132,10 @@ Result<std::optional<SelectedOutputs>> OutputSelection::select_path(const std::s
 }
 
 std::vector<const proto::Partition*> OutputSelection::list_partitions() const {
-  std::vector<const proto::Partition*> partitions;
-  partitions.reserve(paths_by_partition_.size());
-  for (const auto& [name, paths] : paths_by_partition_) {
-    partitions.push_back(find_partition(get_snapshot(), name));
-  }
+  std::vector<const proto::Partition*> partitions = list_ordered_partitions(get_snapshot());
+  std::erase_if(partitions, [&](const proto::Partition* partition) {
+    return !paths_by_partition_.contains(partition->name());
+  });
   return partitions;
 }
 

@@ -44,13 +44,9 @@ Result<std::vector<std::string>> find_markers(storage::ObjectStorage& store,
 
 }  // namespace
 
-Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& expansion) {
-  const auto has_extension = [](const proto::InputFile& file) {
-    return classify_file(file) == NameKind::kData && file.sorted_output_url().empty() &&
-           !get_extension(file.url()).empty();
-  };
-  const std::vector<ListedPrefix>& prefixes = expansion.listed_prefixes;
-  if (prefixes.empty() || std::ranges::none_of(expansion.files, has_extension)) return {};
+Result<std::set<std::string>> find_deleted_markers(const proto::InputOptions& options,
+                                                   std::span<const ListedPrefix> prefixes) {
+  if (prefixes.empty()) return std::set<std::string>();
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage,
                       storage::get_storage(prefixes.front().directory_url));
   auto& store = dynamic_cast<storage::ObjectStorage&>(*storage);
@@ -71,6 +67,16 @@ Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& 
       }));
   std::set<std::string> urls;
   for (const std::vector<std::string>& found : markers) urls.insert(found.begin(), found.end());
+  return urls;
+}
+
+Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& expansion) {
+  const auto has_extension = [](const proto::InputFile& file) {
+    return classify_file(file) == NameKind::kData && file.sorted_output_url().empty() &&
+           !get_extension(file.url()).empty();
+  };
+  if (std::ranges::none_of(expansion.files, has_extension)) return {};
+  RS_ASSIGN_OR_RETURN(const auto urls, find_deleted_markers(options, expansion.listed_prefixes));
   for (const std::string& url : urls) {
     expansion.omissions.add_refusal(
         url,

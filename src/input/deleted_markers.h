@@ -1,11 +1,19 @@
 // On a versioned MinIO bucket, a deleted object still hides the prefix of its name.
 #pragma once
 
+#include <set>
+#include <span>
+#include <string>
+
 #include "base/status.h"
 #include "input/url_expansion.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::input {
+
+// Returns the deleted objects without an extension that hide a directory in `prefixes`.
+Result<std::set<std::string>> find_deleted_markers(const proto::InputOptions& options,
+                                                   std::span<const ListedPrefix> prefixes);
 
 // Adds an omission for each deleted object without an extension in the listed prefixes, if the data
 // files have one. Errors mean that the listing is incomplete.

@@ -1,13 +1,16 @@
 // Copies of the scheduler's statuses, which the HTTP thread formats.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/late_output.h"
 #include "base/status.h"
 #include "proto/client.pb.h"
 
@@ -40,8 +43,9 @@ struct DatasetSummary {
   std::string dataset_id;
   int64_t last_job_unix_ms = 0;
   std::set<std::string> running_transaction_ids;  // Those of the cluster's unfinished jobs.
-  // Why the log cannot be read. The other members are then those of the last successful read.
+  // Why the log cannot be read. It then has no `partitions`, and the counts of the last read.
   std::string error;
+  int64_t read_unix_ms = 0;  // When the last successful read started.
   uint64_t version = 0;
   int64_t version_unix_ms = 0;
   uint64_t partition_count = 0;
@@ -51,6 +55,8 @@ struct DatasetSummary {
   int64_t expected_interval_ms = 0;
   std::vector<PartitionSummary>
       partitions;  // The newest, and the newest incomplete ones, in order.
+  // Of the partitions that have expired, or whose problems are all acknowledged.
+  std::set<std::string> settled_urls;
 };
 
 struct ClusterSnapshot {
@@ -63,6 +69,14 @@ struct ClusterSnapshot {
   std::vector<proto::WorkerStatus> workers;
   std::optional<proto::JobDetails> details;
 };
+
+// Whether an operator has given up what the partition of the output at `url` lacks.
+inline bool is_output_settled(const std::vector<DatasetSummary>& datasets, std::string_view url) {
+  const std::string first_url(get_first_output_url(url));
+  return std::ranges::any_of(datasets, [&](const DatasetSummary& dataset) {
+    return dataset.settled_urls.contains(first_url);
+  });
+}
 
 // Returns nullopt if the scheduler thread does not answer in time.
 using SnapshotSource = std::function<std::optional<ClusterSnapshot>(const SnapshotQuery& query)>;

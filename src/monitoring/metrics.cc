@@ -98,20 +98,27 @@ int count_late_files(const Job& job) {
   return job.dataset_url().empty() ? job.late_files_size() : 0;
 }
 
-// Alerts must see these lists although another job follows at once, or was submitted meanwhile.
-bool has_recent_input_problem(const Job& job, int64_t now_unix_ms) {
-  constexpr int64_t kReportedMs = 3'600'000;
+bool has_input_problem(const Job& job) {
   return job.state() == proto::SUCCEEDED &&
-         now_unix_ms - job.estimated_finish_unix_ms() < kReportedMs &&
          (count_late_files(job) > 0 || !job.omitted_files().empty() ||
           !job.changed_files().empty() || !job.removed_sources().empty());
 }
 
+// Alerts must see these lists although another job follows at once, or was submitted meanwhile.
+bool has_recent_input_problem(const Job& job, int64_t now_unix_ms) {
+  constexpr int64_t kReportedMs = 3'600'000;
+  return has_input_problem(job) && now_unix_ms - job.estimated_finish_unix_ms() < kReportedMs;
+}
+
 // Bounds the number of series: unfinished jobs, failed or prepared ones that are retained, those
-// with a recent problem, and the newest.
-std::vector<const Job*> select_reported_jobs(const std::vector<Job>& jobs, int64_t now_unix_ms) {
+// with a recent problem, and the newest. A problem that a dataset's log has settled is none.
+std::vector<const Job*> select_reported_jobs(const ClusterSnapshot& snapshot) {
+  const std::vector<Job>& jobs = snapshot.jobs;
+  const int64_t now_unix_ms = snapshot.unix_ms;
   std::vector<const Job*> selected;
   for (const Job& job : jobs) {
+    const bool has_problem = job.state() == proto::FAILED || has_input_problem(job);
+    if (has_problem && is_output_settled(snapshot.datasets, job.output())) continue;
     const bool is_retained = proto::is_stopped(job.state()) && !job.cleaned_up();
     if (proto::is_unfinished(job.state()) || is_retained ||
         has_recent_input_problem(job, now_unix_ms) || &job == &jobs.back()) {
@@ -223,8 +230,7 @@ std::string format_metrics(const ClusterSnapshot& snapshot) {
   write_worker_metrics(writer, snapshot.workers);
   write_dataset_metrics(writer, snapshot.datasets);
   write_job_totals(writer, snapshot.jobs);
-  const std::vector<const Job*> reported_jobs =
-      select_reported_jobs(snapshot.jobs, snapshot.unix_ms);
+  const std::vector<const Job*> reported_jobs = select_reported_jobs(snapshot);
   write_job_metrics(writer, reported_jobs);
   write_task_metrics(writer, reported_jobs);
   return writer.take_text();

@@ -77,6 +77,7 @@ Json convert_dataset(const DatasetSummary& dataset) {
   }
   return {{"url", dataset.url},
           {"error", dataset.error.empty() ? Json() : Json(dataset.error)},
+          {"read_time", convert_time(dataset.read_unix_ms)},
           {"version", dataset.version},
           {"version_time", convert_time(dataset.version_unix_ms)},
           {"last_partition_time", convert_time(dataset.last_partition_unix_ms)},

@@ -10,6 +10,7 @@
 #include "console/progress_display.h"
 #include "dataset/adoption.h"
 #include "dataset/lease.h"
+#include "dataset/partition_order.h"
 #include "dataset/pending_report.h"
 #include "dataset/snapshot.h"
 #include "input/directory_reader.h"
@@ -22,8 +23,9 @@
 #include "sync/input_templates.h"
 #include "sync/output_checks.h"
 #include "sync/partition_checks.h"
-#include "sync/path_template.h"
+#include "sync/partition_gaps.h"
 #include "sync/recorded_targets.h"
+#include "sync/series.h"
 
 namespace rangesort::sync {
 namespace {
@@ -35,14 +37,19 @@ using dataset::Log;
 Status check_root_is_empty(const std::string& root_url) {
   input::ListingBudget budget;
   RS_ASSIGN_OR_RETURN(const auto reader, input::DirectoryReader::create(root_url, budget));
-  const input::EntryQuery query{.is_selected =
-                                    [](const std::string& name) {
-                                      return !input::is_hidden_name(name) ||
-                                             name == output::kManifestName;
-                                    },
-                                .is_shallow = true,
-                                .needs_only_names = true};
-  RS_ASSIGN_OR_RETURN(const input::Entries entries, reader->read_entries(root_url, query));
+  input::EntryQuery query{.is_selected =
+                              [](const std::string& name) {
+                                return !input::is_hidden_name(name) ||
+                                       name == output::kManifestName;
+                              },
+                          .is_shallow = true,
+                          .needs_only_names = true};
+  RS_ASSIGN_OR_RETURN(input::Entries entries, reader->read_entries(root_url, query));
+  // MinIO lists a prefix that has only delete markers, unless the listing is recursive.
+  if (is_s3_url(root_url) && !entries.empty()) {
+    query.is_shallow = false;
+    RS_ASSIGN_OR_RETURN(entries, reader->read_entries(root_url, query));
+  }
   if (entries.empty()) return {};
   RS_ASSIGN_OR_RETURN(const bool is_dataset, dataset::has_log(root_url));
   if (is_dataset) return {};
@@ -86,6 +93,7 @@ class DatasetSync {
     if (sync_targets(/*is_second_pass=*/false) && !options_.is_dry_run) {
       sync_targets(/*is_second_pass=*/true);
     }
+    RS_RETURN_IF_ERROR(record_gaps());
     RS_RETURN_IF_ERROR(check_live_outputs());
     merge_late_outputs();
     result_.root_url = options_.root_url;
@@ -122,18 +130,50 @@ class DatasetSync {
     if (options_.is_dry_run || (is_new && !options_.night) || has_only_recorded_inputs(options_)) {
       return {};
     }
-    RS_ASSIGN_OR_RETURN(log_, dataset::adopt_outputs(options_.root_url, make_adoption_options()));
+    RS_ASSIGN_OR_RETURN(const dataset::AdoptionOptions adoption, make_adoption_options());
+    RS_ASSIGN_OR_RETURN(log_, dataset::adopt_outputs(options_.root_url, adoption));
+    RS_RETURN_IF_ERROR(record_keys());
     if (options_.night && !options_.name_template.empty()) RS_RETURN_IF_ERROR(record_first_night());
     planned_snapshot_ = log_->get_snapshot();
     apply_settings(options_, *planned_snapshot_.mutable_settings());
     return {};
   }
 
-  // Later nights then sort this one, whatever becomes of its own command.
+  // Adopted partitions have no keys, and neither have those of release 2.0.
+  Status record_keys() {
+    return log_->append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
+      RS_ASSIGN_OR_RETURN(const Series series, find_series(options_, head));
+      return make_key_changes(head, series);
+    });
+  }
+
+  // Adds a result for each partition that it creates.
+  Status record_gaps() {
+    if (options_.is_dry_run || (options_.night && options_.job.prepare) ||
+        has_only_recorded_inputs(options_)) {
+      return {};
+    }
+    RS_RETURN_IF_ERROR(record_keys());
+    Changes changes;
+    RS_RETURN_IF_ERROR(log_->append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
+      RS_ASSIGN_OR_RETURN(const Series series, find_series(options_, head));
+      RS_ASSIGN_OR_RETURN(changes, make_gap_changes(options_, head, series));
+      return changes;
+    }));
+    for (const proto::DatasetChange& change : changes) {
+      // With --partition, the exit status describes only those partitions.
+      if (!change.has_pending() || !options_.partition_globs.empty()) continue;
+      result_.partitions.push_back(
+          {.name = change.pending().partition(), .action = PartitionResult::Action::kRecord});
+    }
+    return {};
+  }
+
+  // Later nights then sort this one, even if its command only prepares it or finds no input root.
   Status record_first_night() {
     return log_->append([&](const proto::DatasetSnapshot& head) {
       const auto is_in_series = [&](const std::string& name) {
-        return find_partition_key(options_, name).has_value();
+        return match_partition_name(options_, name).has_value();
       };
       Changes changes;
       if (std::ranges::none_of(head.partitions(), is_in_series, &proto::Partition::name) &&
@@ -146,20 +186,22 @@ class DatasetSync {
   }
 
   // The script of an earlier release may have published nights, also since the last sync.
-  dataset::AdoptionOptions make_adoption_options() const {
+  Result<dataset::AdoptionOptions> make_adoption_options() const {
+    RS_ASSIGN_OR_RETURN(const Series series, find_series(options_, planned_snapshot_));
     SyncOptions dated = options_;
     dated.night.reset();
     const std::string night_name = options_.night ? options_.night->name : "";
     const auto is_selected = [dated, night_name](const std::string& name) {
       if (dated.name_template.empty())
-        return night_name.empty() ? is_date(name) : name == night_name;
-      return find_partition_key(dated, name).has_value();
+        return night_name.empty() ? dataset::is_date_key(name) : name == night_name;
+      return match_partition_name(dated, name).has_value();
     };
-    return {.is_selected = is_selected,
-            .max_depth = static_cast<uint32_t>(std::ranges::count(options_.name_template, '/') + 1),
-            .series = find_series(options_, planned_snapshot_),
-            .settings = planned_snapshot_.settings(),
-            .may_be_unfinished = is_selected};
+    return dataset::AdoptionOptions{
+        .is_selected = is_selected,
+        .max_depth = static_cast<uint32_t>(std::ranges::count(options_.name_template, '/') + 1),
+        .series = series.id,
+        .settings = planned_snapshot_.settings(),
+        .may_be_unfinished = is_selected};
   }
 
   Status select_partitions() {
@@ -170,6 +212,8 @@ class DatasetSync {
                             : select_targets(options_, planned_snapshot_));
     for (const std::string& notice : selection.notices) console::print_notice(notice);
     targets_ = std::move(selection.targets);
+    series_ = std::move(selection.series);
+    result_.warnings = std::move(selection.warnings);
     current_templates_ = std::move(selection.current_templates);
     if (targets_.empty() && (!log_ || !options_.partition_globs.empty())) {
       return attach_reason(
@@ -183,12 +227,19 @@ class DatasetSync {
     for (PartitionTarget& target : targets_) {
       target.is_watched = options_.is_watching;
       target.is_nightly = options_.night.has_value();
+      if (!target.refusal.ok()) continue;
       RS_RETURN_IF_ERROR(check_target(target));
+      if (!target.replaces_changed_files || target.is_preparation) continue;
+      const bool is_only_named =
+          target.is_named && std::ranges::count(targets_, true, &PartitionTarget::is_named) == 1;
+      dataset::PartitionView view(options_.root_url, planned_snapshot_, target.name);
+      view.partition.set_series(target.series);
+      target.refusal = check_undated_changes(view, target, is_only_named, stop_.get_token());
     }
     return {};
   }
 
-  Status check_target(PartitionTarget& target) const {
+  Status check_target(PartitionTarget& target) {
     const proto::Partition* const partition =
         dataset::find_partition(planned_snapshot_, target.name);
     if (partition == nullptr || partition->outputs().empty() ||
@@ -210,29 +261,30 @@ class DatasetSync {
     const Result<InputComparison> comparison = compare_input(view, target, stop_.get_token());
     RS_RETURN_IF_ERROR(keep_outage(comparison.status()));
     if (comparison.ok() && comparison->is_own) return {};
-    std::vector<proto::PendingFile> ambiguous_files;
-    if (comparison.ok()) ambiguous_files = comparison->ambiguous_files;
-    std::ranges::copy(ambiguous_files, std::back_inserter(target.unlisted_files));
-    const std::string message =
-        fmt::format("partition={} was sorted from input={}, and input={} has none of its files",
-                    target.name, partition->request().input_urls(0), target.request.input_urls(0));
     if (target.is_primary) {
-      return make_error(StatusCode::kInvalidArgument, "{}; {}", message,
-                        ambiguous_files.empty()
-                            ? "to add that input, pass the former too, with --input"
-                            : ambiguous_files[0].message());
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "partition={} was sorted from input={}, and input={} has none of its files; {}",
+          target.name, partition->request().input_urls(0), target.request.input_urls(0),
+          comparison.ok() && comparison->has_recorded_name
+              ? comparison->ambiguous_files[0].message()
+              : "to add that input, pass the former too, with --input");
     }
-    console::print_notice(message + ", so it is left out");
+    if (comparison.ok()) {
+      std::ranges::copy(comparison->ambiguous_files, std::back_inserter(target.unlisted_files));
+    } else {
+      result_.warnings.push_back(
+          fmt::format("partition={}: {}", target.name, get_message(comparison.status())));
+    }
     target.request.clear_input_urls();
     return {};
   }
 
   Status record_settings() {
     RS_ASSIGN_OR_RETURN(const auto mounts, list_input_mounts(options_, targets_));
-    const std::string series = find_series(options_, planned_snapshot_);
     const auto update_settings = [&](proto::DatasetSettings settings) {
       apply_settings(options_, settings);
-      record_templates(series, current_templates_, settings);
+      record_templates(series_, current_templates_, settings);
       for (const proto::MountPoint& mount : mounts) {
         if (std::ranges::count(settings.input_mounts(), mount.path(), &proto::MountPoint::path) ==
             0) {
@@ -282,6 +334,7 @@ class DatasetSync {
       if (is_second_pass && !needs_second_pass(result)) continue;
       result.status = stop_.get_stop_reason();
       result.has_unknown_job = !result.status.ok();
+      result.status.Update(target.refusal);
       result.status.Update(find_delayed_error(target));
       result.status.Update(check_target_mounts(target, get_snapshot()));
       if (result.status.ok() && options_.is_dry_run) {
@@ -395,6 +448,7 @@ class DatasetSync {
   proto::DatasetSnapshot
       planned_snapshot_;  // With the command's settings, until they are recorded.
   std::vector<PartitionTarget> targets_;
+  std::string series_;
   std::vector<std::string> current_templates_;
   uint64_t verified_bytes_ = 0;
   SyncResult result_;

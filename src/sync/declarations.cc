@@ -69,7 +69,7 @@ Status record_declarations(dataset::Log& log, std::span<const PartitionTarget> t
   std::vector<const PartitionTarget*> own_targets;
   for (const PartitionTarget& target : targets) {
     if ((target.is_named || declares_partition(target)) && !target.is_preparation &&
-        check_target_mounts(target, log.get_snapshot()).ok()) {
+        target.refusal.ok() && check_target_mounts(target, log.get_snapshot()).ok()) {
       own_targets.push_back(&target);
     }
   }

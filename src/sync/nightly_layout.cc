@@ -7,6 +7,7 @@
 
 #include "base/late_output.h"
 #include "dataset/log.h"
+#include "dataset/partition_order.h"
 #include "storage/url.h"
 #include "sync/path_template.h"
 
@@ -20,7 +21,7 @@ std::string find_date(std::string_view url) {
   constexpr size_t kDateSize = 10;
   for (size_t end = url.size(); end >= kDateSize; --end) {
     const std::string_view text = url.substr(end - kDateSize, kDateSize);
-    if (is_date(text)) return std::string(text);
+    if (dataset::is_date_key(text)) return std::string(text);
   }
   return "";
 }
@@ -63,6 +64,16 @@ Result<std::string> find_root(const std::string& output_url, const std::string& 
     if (is_dataset) return url;
   }
   return root_url;
+}
+
+// Returns the nearest directory at or above `directory_url` that has a log, or else that itself.
+Result<std::string> find_enclosing_root(const std::string& directory_url) {
+  for (std::string url = directory_url;; url = storage::get_parent_url(url)) {
+    const Result<bool> is_root = dataset::has_log(url);
+    if (is_root.value_or(false)) return url;
+    RS_RETURN_IF_ERROR(url == directory_url ? is_root.status() : keep_outage(is_root.status()));
+    if (url == storage::get_parent_url(url)) return directory_url;
+  }
 }
 
 // The output itself may be a symbolic link, whose name is the night's.
@@ -115,11 +126,35 @@ std::string make_date_template(const std::string& text, const std::string& date,
   return output.append(rest, result.cend());
 }
 
+Status derive_sync_layout(const PathTemplate& output, SyncOptions& options) {
+  RS_ASSIGN_OR_RETURN(const std::string directory_url,
+                      client::resolve_url_option("--output", output.get_directory()));
+  options.root_url = directory_url;
+  options.name_template = output.get_relative_text();
+  while (options.name_template.ends_with('/')) options.name_template.pop_back();
+  // An error here returns when the dataset is opened, where a watch retries it.
+  const std::string root_url = find_enclosing_root(directory_url).value_or(directory_url);
+  if (root_url == directory_url) return {};
+  // A directory inside a dataset is part of it if the log has partitions there.
+  RS_ASSIGN_OR_RETURN(const dataset::Log log, dataset::Log::open(root_url));
+  const std::string prefix = directory_url.substr(storage::join_url(root_url, "").size()) + '/';
+  if (std::ranges::none_of(log.get_snapshot().partitions(), [&](const proto::Partition& partition) {
+        return partition.name().starts_with(prefix);
+      })) {
+    return {};
+  }
+  options.root_url = root_url;
+  options.name_template =
+      prefix + (options.name_template.empty() ? "{partition}" : options.name_template);
+  return {};
+}
+
 Status derive_nightly_layout(SyncOptions& options) {
   client::JobOptions& job = options.job;
   RS_ASSIGN_OR_RETURN(const std::string output_url, resolve_output_url(job.output_url));
   const std::string date = find_date(output_url);
-  RS_ASSIGN_OR_RETURN(options.root_url, find_root(output_url, date));
+  RS_ASSIGN_OR_RETURN(const std::string directory_url, find_root(output_url, date));
+  RS_ASSIGN_OR_RETURN(options.root_url, find_enclosing_root(directory_url));
   Night& night = *options.night;
   night.name = output_url.substr(options.root_url.size() + (options.root_url == "/" ? 0 : 1));
   const Result<dataset::Log> log = dataset::Log::open(options.root_url);

@@ -6,7 +6,9 @@
 
 #include "base/compressed_name.h"
 #include "base/parallel.h"
+#include "base/shell_quoting.h"
 #include "dataset/input_directories.h"
+#include "dataset/partition_order.h"
 #include "dataset/pending_changes.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
@@ -27,6 +29,7 @@ using NameGetter = std::function<std::string(std::string_view url)>;
 struct RecordedFiles {
   std::map<std::string, proto::SourceFile> sources;  // The last with each name.
   std::vector<proto::InputFile> listed_files;        // They have a source's name.
+  std::vector<proto::InputFile> other_files;
 };
 
 Result<RecordedFiles> list_recorded_files(const dataset::PartitionView& view,
@@ -44,7 +47,9 @@ Result<RecordedFiles> list_recorded_files(const dataset::PartitionView& view,
   if (request.input_urls().empty()) return recorded;
   const auto filter_files = [&](std::vector<proto::InputFile>& files) {
     std::erase_if(files, [&](const proto::InputFile& file) {
-      return !recorded.sources.contains(get_name(file.url()));
+      if (recorded.sources.contains(get_name(file.url()))) return false;
+      recorded.other_files.push_back(file);
+      return true;
     });
     return Status();
   };
@@ -107,6 +112,69 @@ Status check_same_format(const dataset::PartitionView& view, const PartitionTarg
                     recorded, given);
 }
 
+Status check_undated_changes(const dataset::PartitionView& view, const PartitionTarget& target,
+                             bool is_only_named, const std::stop_token& stop_token) {
+  proto::JobRequest request = make_listing_request(
+      target, merge_requests(target, view.partition, /*keeps_format=*/true), /*has_outputs=*/true);
+  request.clear_input_urls();
+  for (const std::string& url : target.undated_input_urls) {
+    if (std::ranges::count(target.foreign_input_urls, url) == 0) request.add_input_urls(url);
+  }
+  if (request.input_urls().empty()) return {};
+  std::vector<proto::InputFile> files;
+  const auto take_files = [&](std::vector<proto::InputFile>& listed_files) {
+    files = std::exchange(listed_files, {});
+    return Status();
+  };
+  // The plan reports an input that cannot be listed.
+  RS_RETURN_IF_ERROR(keep_outage(
+      input::inspect_inputs(request, {.stop_token = stop_token, .filter_files = take_files})
+          .status()));
+  RS_ASSIGN_OR_RETURN(const auto records,
+                      dataset::find_url_records<proto::InputFile>(view, request, files));
+  absl::flat_hash_map<uint64_t, std::string> new_urls;  // By their hash.
+  for (size_t index = 0; index < files.size(); ++index) {
+    const std::string& url = files[index].url();
+    if (records[index].source_hash) continue;
+    if (!records[index].has_previous_row()) {
+      new_urls[dataset::hash_url(url)] = url;
+    } else if (!is_only_named) {
+      return make_path_error(StatusCode::kInvalidArgument, url,
+                             "path={} has changed in an input without a placeholder, so it may be "
+                             "the next delivery; if it corrects this partition, add --partition {}",
+                             url, quote_argument(escape_glob(target.name)));
+    }
+  }
+  const absl::flat_hash_set<std::string_view> input_urls(request.input_urls().begin(),
+                                                         request.input_urls().end());
+  const auto is_input = [&](const std::string& url) { return input_urls.contains(url); };
+  const std::vector<const proto::Partition*> partitions =
+      dataset::list_ordered_partitions(view.snapshot);
+  for (auto other = partitions.rbegin(); other != partitions.rend() && !new_urls.empty(); ++other) {
+    if ((*other)->name() == target.name || (*other)->series() != target.series ||
+        std::ranges::none_of((*other)->request().input_urls(), is_input)) {
+      continue;
+    }
+    for (const proto::SourceTableInfo& table : (*other)->tables()) {
+      RS_ASSIGN_OR_RETURN(const auto entries,
+                          dataset::read_url_index(view.root_url, table.table_id()));
+      for (const dataset::UrlIndexEntry& entry : entries) {
+        const auto url = new_urls.find(entry.url_hash);
+        if (url == new_urls.end()) continue;
+        return make_path_error(
+            StatusCode::kInvalidArgument, url->second,
+            "path={} had other content in partition={}; if it is a new delivery, repeat the "
+            "command without --changed-files replace; if it is a correction, first run `rangesort "
+            "dataset withdraw {} --partition {} --file {}`",
+            url->second, (*other)->name(), quote_argument(view.root_url),
+            quote_argument(escape_glob((*other)->name())),
+            quote_argument(escape_glob(url->second)));
+      }
+    }
+  }
+  return {};
+}
+
 Result<InputComparison> compare_input(const dataset::PartitionView& view,
                                       const PartitionTarget& target,
                                       const std::stop_token& stop_token) {
@@ -146,15 +214,27 @@ Result<InputComparison> compare_input(const dataset::PartitionView& view,
       return InputComparison{.is_own = true};
     }
   }
-  InputComparison comparison;
+  InputComparison comparison{.has_recorded_name = !files.empty()};
+  const auto add_file = [&](const proto::InputFile& file, std::string_view cause,
+                            std::string_view old_directory_url) {
+    comparison.ambiguous_files
+        .emplace_back(dataset::make_pending_url(
+            file.url(), proto::PendingFile::AMBIGUOUS,
+            fmt::format("{}; {}", cause,
+                        dataset::describe_declarations(view, old_directory_url,
+                                                       directories.get_directory(file.url())))))
+        .mutable_file()
+        ->set_version(file.version());
+  };
   for (const proto::InputFile& file : files) {
-    const std::string& url = file.url();
-    const proto::SourceFile& source = get_source(url);
-    comparison.ambiguous_files.push_back(dataset::make_pending_url(
-        url, proto::PendingFile::AMBIGUOUS,
-        fmt::format("path={} has this name; {}", source.url(),
-                    dataset::describe_declarations(view, directories.get_directory(source.url()),
-                                                   directories.get_directory(url)))));
+    const std::string& source_url = get_source(file.url()).url();
+    add_file(file, fmt::format("path={} has this name", source_url),
+             directories.get_directory(source_url));
+  }
+  for (const proto::InputFile& file : recorded.other_files) {
+    if (proto::is_empty_file(file)) continue;
+    add_file(file, "its directory has none of the partition's files",
+             input::get_root_url(recorded_urls[0]));
   }
   return comparison;
 }

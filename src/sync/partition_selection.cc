@@ -4,48 +4,38 @@
 #include <map>
 #include <set>
 
-#include "client/input_paths.h"
-#include "dataset/name_patterns.h"
+#include "base/shell_quoting.h"
+#include "dataset/input_owner.h"
+#include "dataset/partition_order.h"
 #include "dataset/pending_changes.h"
-#include "dataset/snapshot.h"
-#include "input/file_names.h"
+#include "dataset/pending_report.h"
+#include "dataset/source_table.h"
 #include "input/input_listing.h"
 #include "storage/url.h"
 #include "sync/input_templates.h"
+#include "sync/partition_candidates.h"
+#include "sync/partition_gaps.h"
 #include "sync/path_template.h"
+#include "sync/series.h"
 
 namespace rangesort::sync {
 namespace {
 
-// What is known of one partition before it is selected.
-struct Candidate {
-  std::string key;
-  const proto::Partition* partition = nullptr;
-  std::vector<std::string> input_texts;  // From the templates with placeholders.
-  std::string input_list_file;
-  PartitionTarget target;
-};
-
-Result<std::vector<std::string>> resolve_patterns(std::string_view option_name,
-                                                  const std::vector<std::string>& texts) {
-  RS_ASSIGN_OR_RETURN(const client::InputPaths paths, client::InputPaths::create({}));
-  return paths.resolve_patterns(option_name, texts);
-}
+using dataset::is_date_key;
 
 class TargetSelector {
  public:
-  TargetSelector(const SyncOptions& options, const proto::DatasetSnapshot& snapshot)
-      : options_(options), snapshot_(snapshot), series_(find_series(options, snapshot)) {}
+  TargetSelector(const SyncOptions& options, const proto::DatasetSnapshot& snapshot,
+                 const Series& series, CandidateSet found)
+      : options_(options), snapshot_(snapshot), series_(series), found_(std::move(found)) {}
 
   Result<PartitionSelection> select_targets() && {
-    add_recorded_partitions();
-    if (options_.night) add_night();
-    RS_RETURN_IF_ERROR(add_inputs());
-    add_named_partitions();
-    RS_RETURN_IF_ERROR(drop_unselected_candidates());
+    selection_.series = series_.id;
+    selection_.warnings = found_.warnings;
+    RS_RETURN_IF_ERROR(select_candidates());
     assign_primary();
     for (Candidate& candidate : candidates_) RS_RETURN_IF_ERROR(complete_target(candidate));
-    find_foreign_inputs();
+    assign_shared_inputs();
     const bool has_searched_former_inputs = search_former_inputs();
     for (Candidate& candidate : candidates_) {
       candidate.target.has_searched_former_inputs = has_searched_former_inputs;
@@ -56,143 +46,33 @@ class TargetSelector {
   }
 
  private:
-  Candidate& get_candidate(const std::string& key) {
-    const auto [entry, is_new] = indexes_by_key_.try_emplace(key, candidates_.size());
-    if (is_new) candidates_.push_back({.key = key});
-    return candidates_[entry->second];
-  }
-
-  void add_recorded_partitions() {
-    for (const proto::Partition& partition : snapshot_.partitions()) {
-      const std::optional<std::string> key = find_partition_key(options_, partition.name());
-      if (!key) continue;
-      indexes_by_key_.try_emplace(*key, candidates_.size());
-      candidates_.push_back({.key = *key, .partition = &partition, .target = {partition.name()}});
-      if (partition.precedes_start()) continue;
-      if (first_key_.empty() || *key < first_key_) first_key_ = *key;
-      if (!partition.tables().empty()) last_sorted_key_ = std::max(last_sorted_key_, *key);
-    }
-    for (const std::string& name : snapshot_.settings().first_nights()) {
-      const std::optional<std::string> key = find_partition_key(options_, name);
-      if (key && (first_key_.empty() || *key < first_key_)) first_key_ = *key;
-    }
-  }
-
-  void add_night() {
-    const std::string& name = options_.night->name;
-    night_key_ = find_partition_key(options_, name).value_or(name);
-    Candidate& night = get_candidate(night_key_);
-    if (night.partition == nullptr) night.target.name = name;
-    if (first_key_.empty()) first_key_ = night_key_;
-  }
-
-  Result<PathTemplate::Matches> find_matches(const PathTemplate& input) const {
-    proto::InputOptions input_options;
-    RS_ASSIGN_OR_RETURN(const auto patterns,
-                        resolve_patterns("--exclude", options_.job.exclude_patterns));
-    input_options.mutable_exclude_patterns()->Add(patterns.begin(), patterns.end());
-    return input.find_matches(input_options);
-  }
-
-  // Calls `add_text` for each candidate that `text` has a path for.
-  Status visit_matches(const PathTemplate& input,
-                       const std::function<void(Candidate&, const std::string&)>& add_text) {
-    RS_ASSIGN_OR_RETURN(PathTemplate::Matches matches, find_matches(input));
-    if (options_.night) {
-      RS_ASSIGN_OR_RETURN(const std::string text, input.format_path(night_key_));
-      matches[night_key_].insert(text);
-    }
-    for (const auto& [key, texts] : matches) {
-      for (const std::string& text : texts) {
-        // The dataset may be beside the directories of its partitions.
-        if (key == storage::get_base_name(options_.root_url) &&
-            storage::normalize_url(text).value_or(text) == options_.root_url) {
-          continue;
-        }
-        add_text(get_candidate(key), text);
-      }
-    }
-    return {};
-  }
-
-  Status add_inputs() {
-    const bool has_templates = !options_.night || !options_.night->has_own_sources;
-    for (const std::string& text : options_.job.input_urls) {
-      RS_ASSIGN_OR_RETURN(const auto input,
-                          PathTemplate::parse("--input", has_templates ? text : ""));
-      if (!input.has_placeholders()) {
-        undated_texts_.push_back(text);
-        continue;
-      }
-      input_templates_.push_back(input);
-      RS_ASSIGN_OR_RETURN(resolved_templates_.emplace_back(), resolve_template(input));
-      RS_RETURN_IF_ERROR(visit_matches(input, [](Candidate& candidate, const std::string& path) {
-        candidate.input_texts.push_back(path);
-      }));
-    }
-    RS_ASSIGN_OR_RETURN(const auto list,
-                        PathTemplate::parse("--input-list", options_.job.input_list_file));
-    if (!list.has_placeholders()) {
-      undated_list_file_ = list.get_text();
-      return {};
-    }
-    return visit_matches(list, [](Candidate& candidate, const std::string& path) {
-      candidate.input_list_file = path;
-    });
-  }
-
-  // A partition needs no directory if it gets other input, or may be empty.
-  void add_named_partitions() {
-    if (undated_texts_.empty() && undated_list_file_.empty() && !options_.job.allow_empty) return;
-    for (const std::string& glob : options_.partition_globs) {
-      const auto is_named = [&](const Candidate& candidate) {
-        return matches_any({glob}, candidate);
-      };
-      if (input::is_glob(glob) || std::ranges::any_of(candidates_, is_named)) continue;
-      get_candidate(find_partition_key(options_, glob).value_or(glob));
-    }
-  }
-
-  static bool matches_any(const std::vector<std::string>& globs, const Candidate& candidate) {
-    return std::ranges::any_of(globs, [&](const std::string& glob) {
-      return dataset::matches_partition(glob, candidate.target.name) ||
-             dataset::matches_partition(glob, candidate.key);
-    });
-  }
-
-  Result<bool> is_selected(Candidate& candidate) {
+  bool is_selected(Candidate& candidate) const {
     PartitionTarget& target = candidate.target;
-    if (target.name.empty()) {
-      const std::string text =
-          options_.name_template.empty() ? "{partition}" : options_.name_template;
-      RS_ASSIGN_OR_RETURN(const auto name_template, PathTemplate::parse("--output", text));
-      RS_ASSIGN_OR_RETURN(target.name, name_template.format_path(candidate.key));
-    }
-    const bool is_night = options_.night && candidate.key == night_key_;
-    target.rebuilds_deleted_outputs =
-        is_night || matches_any(options_.rebuilt_partitions, candidate);
-    target.is_named =
-        target.rebuilds_deleted_outputs || matches_any(options_.partition_globs, candidate);
+    const bool is_night = options_.night && candidate.key == found_.night_key;
     if (!options_.partition_globs.empty() && !target.is_named) return false;
     if (options_.night) {
       target.is_preparation = options_.job.prepare;
       if (!is_night && (options_.job.prepare || options_.night->has_own_sources)) return false;
       // Only its own command starts a later night.
-      if (candidate.partition == nullptr && candidate.key > night_key_) return false;
+      if (candidate.partition == nullptr && is_earlier(found_.night_key, candidate.key))
+        return false;
     } else if (!options_.last_partition.empty()) {
       const std::string& last = options_.last_partition;
-      target.is_preparation = candidate.key > find_partition_key(options_, last).value_or(last);
+      target.is_preparation =
+          is_earlier(match_partition_name(options_, last).value_or(last), candidate.key);
       if (target.is_preparation && !options_.job.prepare) return false;
     }
     target.precedes_start =
-        !target.is_named && is_date(candidate.key) && candidate.key < first_key_;
+        !target.is_named && is_date_key(candidate.key) && candidate.key < found_.first_key;
     return true;
   }
 
-  Result<std::set<std::string>> list_file_urls(const proto::JobRequest& request) {
-    std::set<std::string> urls;
+  // Returns dataset::hash_file_version by URL.
+  Result<std::map<std::string, uint64_t>> list_files(const proto::JobRequest& request) {
+    std::map<std::string, uint64_t> hashes;
     const auto take_files = [&](std::vector<proto::InputFile>& files) {
-      for (const proto::InputFile& file : files) urls.insert(file.url());
+      for (const proto::InputFile& file : files)
+        hashes[file.url()] = dataset::hash_file_version(file);
       files.clear();
       return Status();
     };
@@ -200,11 +80,12 @@ class TargetSelector {
         keep_outage(input::inspect_inputs(
                         request, {.search_cache = search_cache_.get(), .filter_files = take_files})
                         .status()));
-    return urls;
+    return hashes;
   }
 
   // Another system may have billed the dates before the first partition, or the dataset's first
-  // command may have failed. One entry, for the nearest of them, makes the operator decide.
+  // command may have failed. The nearest of them that is not acknowledged has an entry, and its
+  // expiry decides for all earlier ones.
   Status drop_earlier_candidates() {
     std::vector<std::string> dropped_names;
     bool has_nearest = false;
@@ -215,10 +96,12 @@ class TargetSelector {
       if (!is_kept && !has_nearest && !candidate.target.is_preparation) {
         Candidate listed = candidate;
         RS_RETURN_IF_ERROR(complete_target(listed));
-        RS_ASSIGN_OR_RETURN(const auto urls, list_file_urls(listed.target.request));
-        is_kept = !urls.empty();
+        RS_ASSIGN_OR_RETURN(const auto files, list_files(listed.target.request));
+        is_kept = !files.empty();
       }
-      has_nearest |= is_kept;
+      has_nearest |=
+          is_kept && (candidate.partition == nullptr || candidate.partition->is_expired() ||
+                      dataset::count_pending_files(*candidate.partition) > 0);
       if (!is_kept) dropped_names.push_back(std::exchange(candidate.target.name, ""));
     }
     std::erase_if(candidates_, [](const auto& candidate) { return candidate.target.name.empty(); });
@@ -231,14 +114,10 @@ class TargetSelector {
     return {};
   }
 
-  Status drop_unselected_candidates() {
-    std::ranges::stable_sort(candidates_, {}, &Candidate::key);
-    std::vector<Candidate> selected;
-    for (Candidate& candidate : candidates_) {
-      RS_ASSIGN_OR_RETURN(const bool is_kept, is_selected(candidate));
-      if (is_kept) selected.push_back(std::move(candidate));
+  Status select_candidates() {
+    for (Candidate candidate : found_.candidates) {
+      if (is_selected(candidate)) candidates_.push_back(std::move(candidate));
     }
-    candidates_ = std::move(selected);
     RS_RETURN_IF_ERROR(drop_earlier_candidates());
     for (const std::string& glob : options_.rebuilt_partitions) {
       if (std::ranges::none_of(candidates_, [&](const Candidate& candidate) {
@@ -254,42 +133,64 @@ class TargetSelector {
   void assign_primary() {
     const auto primary =
         std::find_if(candidates_.rbegin(), candidates_.rend(), [&](const Candidate& candidate) {
-          return options_.night
-                     ? candidate.key == night_key_
-                     : !candidate.target.is_preparation && !candidate.target.precedes_start;
+          return options_.night ? candidate.key == found_.night_key
+                                : !candidate.target.is_preparation &&
+                                      !candidate.target.precedes_start && !candidate.is_stray;
         });
     if (primary == candidates_.rend()) return;
     primary->target.is_primary = true;
-    if (primary->key >= last_sorted_key_) selection_.current_templates = resolved_templates_;
+    if (!is_earlier(primary->key, found_.last_sorted_key))
+      selection_.current_templates = found_.resolved_templates;
+  }
+
+  std::string find_missed_reason(const Candidate& candidate) const {
+    if (candidate.target.precedes_start) {
+      return "it precedes the dataset's first partition; naming it sorts it, acknowledging it "
+             "reports the input before it, and expiring it leaves out all earlier ones too";
+    }
+    // The outputs of a night that was missing at the adoption may have been merged and deleted.
+    const std::string& adopted_key = found_.last_adopted_keys[is_date_key(candidate.key)];
+    const bool was_named =
+        candidate.target.is_named ||
+        (candidate.partition != nullptr && !candidate.partition->request().input_urls().empty());
+    return !was_named && is_earlier(candidate.key, adopted_key)
+               ? "the partition had no output at the adoption"
+               : "";
   }
 
   Status complete_target(Candidate& candidate) {
     PartitionTarget& target = candidate.target;
     const bool has_sources =
         candidate.partition != nullptr && !candidate.partition->tables().empty();
-    target.series = has_sources ? candidate.partition->series() : series_;
+    if (candidate.member != nullptr ? candidate.member->is_key_certain
+                                    : !options_.night || !options_.name_template.empty()) {
+      target.key = candidate.key;
+      target.name_template = series_.name_template.get_text();
+    }
+    target.series = candidate.member != nullptr ? candidate.member->series
+                    : has_sources               ? candidate.partition->series()
+                                                : series_.id;
     target.has_own_sources = has_sources ? candidate.partition->has_own_sources()
                                          : options_.night && options_.night->has_own_sources;
-    if (target.precedes_start) {
-      target.missed_reason =
-          "it is the last input before the dataset's first partition; naming it, or an earlier "
-          "one, sorts it, and expiring it leaves out all of them";
-    } else if (!target.is_named && target.name < snapshot_.settings().last_adopted_partition() &&
-               (candidate.partition == nullptr ||
-                candidate.partition->request().input_urls().empty())) {
-      target.missed_reason = "the partition had no output at the adoption";
-    }
+    target.missed_reason = find_missed_reason(candidate);
     target.replaces_changed_files = options_.replaces_changed_files;
     client::JobOptions job = options_.job;
     job.input_urls = candidate.input_texts;
     job.input_list_file = candidate.input_list_file;
     job.prepare = target.is_preparation;
     if (target.is_primary) {
-      job.input_urls.insert(job.input_urls.end(), undated_texts_.begin(), undated_texts_.end());
-      if (job.input_list_file.empty()) job.input_list_file = undated_list_file_;
+      job.input_urls.insert(job.input_urls.end(), found_.undated_texts.begin(),
+                            found_.undated_texts.end());
+      if (job.input_list_file.empty()) job.input_list_file = found_.undated_list_file;
     } else {
       job.expected_record_count.reset();
-      job.allow_empty = false;
+      job.allow_empty &= target.is_named;
+    }
+    // The output of an empty partition needs an input too.
+    if (job.allow_empty && candidate.input_texts.empty() && !options_.night &&
+        (candidate.partition == nullptr || candidate.partition->outputs().empty())) {
+      RS_ASSIGN_OR_RETURN(job.input_urls.emplace_back(),
+                          format_expected_input(options_, candidate.key));
     }
     if (options_.night && !target.is_primary) {
       const client::JobOptions& configured = options_.night->configured_job;
@@ -312,17 +213,59 @@ class TargetSelector {
     if (!has_inputs) job.input_urls = {options_.root_url};  // A request is invalid without one.
     RS_ASSIGN_OR_RETURN(target.request, client::make_job_request(job));
     if (!has_inputs) target.request.clear_input_urls();
+    if (target.is_primary) RS_RETURN_IF_ERROR(add_undated_urls(candidate));
     return has_sources ? Status() : add_named_inputs(candidate.key, target);
+  }
+
+  Status add_undated_urls(Candidate& candidate) const {
+    PartitionTarget& target = candidate.target;
+    if (candidate.input_list_file.empty() && !found_.undated_list_file.empty()) {
+      std::ranges::copy_if(target.request.input_urls(),
+                           std::back_inserter(target.undated_input_urls),
+                           [&](const std::string& url) {
+                             return std::ranges::count(candidate.dated_urls, url) == 0;
+                           });
+      return {};
+    }
+    for (const std::string& text : found_.undated_texts) {
+      RS_ASSIGN_OR_RETURN(target.undated_input_urls.emplace_back(),
+                          client::resolve_url_option("--input", text));
+    }
+    return {};
+  }
+
+  // An input without a placeholder that joins another one may be the new path of that one.
+  void erase_added_inputs(PartitionTarget& target) const {
+    const auto is_undated = [&](const std::string& url) {
+      return std::ranges::count(target.undated_input_urls, url) > 0;
+    };
+    std::set<std::string> original_urls;
+    for (const SeriesMember& member : series_.members) {
+      const proto::Partition& partition = *member.partition;
+      if (partition.tables().empty() || partition.request().input_urls().empty()) continue;
+      std::ranges::copy_if(partition.original_input_urls(),
+                           std::inserter(original_urls, original_urls.end()), is_undated);
+      const std::string& first_url = partition.request().input_urls(0);
+      if (partition.original_input_urls().empty() && is_undated(first_url)) {
+        original_urls.insert(first_url);
+      }
+    }
+    if (original_urls.empty()) return;
+    std::erase_if(target.named_input_urls, [&](const std::string& url) {
+      return is_undated(url) && !original_urls.contains(url);
+    });
   }
 
   Status add_named_inputs(const std::string& key, PartitionTarget& target) const {
     target.named_input_urls.insert(target.request.input_urls().begin(),
                                    target.request.input_urls().end());
     if (options_.job.input_urls.size() < 2 && options_.job.input_list_file.empty()) return {};
+    if (found_.undated_texts.size() > 1 && options_.job.input_list_file.empty())
+      erase_added_inputs(target);
     const std::vector<bool> is_added =
-        find_added_templates(snapshot_.settings(), series_, resolved_templates_);
-    for (size_t index = 0; index < input_templates_.size(); ++index) {
-      const Result<std::string> text = input_templates_[index].format_path(key);
+        find_added_templates(snapshot_.settings(), series_.id, found_.resolved_templates);
+    for (size_t index = 0; index < found_.input_templates.size(); ++index) {
+      const Result<std::string> text = found_.input_templates[index].format_path(key);
       if (!text.ok()) continue;
       RS_ASSIGN_OR_RETURN(std::string url, client::resolve_url_option("--input", *text));
       if (is_added[index]) {
@@ -338,30 +281,32 @@ class TargetSelector {
   bool search_former_inputs() {
     bool is_complete = true;
     for (const std::string& text :
-         list_former_templates(snapshot_.settings(), series_, resolved_templates_)) {
+         list_former_templates(snapshot_.settings(), series_.id, found_.resolved_templates)) {
       const Status status = add_unlisted_inputs(text);
       if (status.ok()) continue;
       is_complete = false;
-      selection_.notices.push_back(
-          fmt::format("the former input={} cannot be listed; --forget-input ends that search: {}",
-                      text, get_message(status)));
+      selection_.warnings.push_back(
+          fmt::format("the former input={} cannot be listed, and may have new files: {}; to end "
+                      "that search, add --forget-input {}",
+                      text, get_message(status), quote_argument(text)));
     }
-    std::ranges::stable_sort(candidates_, {}, &Candidate::key);
+    std::ranges::stable_sort(candidates_, is_earlier, &Candidate::key);
     return is_complete;
   }
 
   // Sorting them could bill a depot that has left for another dataset, so they are only pending.
   Status add_unlisted_inputs(const std::string& template_text) {
     RS_ASSIGN_OR_RETURN(const auto input, PathTemplate::parse("--input", template_text));
-    RS_ASSIGN_OR_RETURN(const PathTemplate::Matches matches, find_matches(input));
-    for (const auto& [key, texts] : matches) {
+    RS_ASSIGN_OR_RETURN(const PathTemplate::Matches matches, find_matches(options_, input));
+    for (const auto& [key, key_matches] : matches.paths) {
       Candidate absent{.key = key};
       const auto selected = std::ranges::find(candidates_, key, &Candidate::key);
       Candidate& candidate = selected == candidates_.end() ? absent : *selected;
       if (&candidate == &absent) {
         // Any other with a known key has been left out.
-        RS_ASSIGN_OR_RETURN(const bool is_kept, is_selected(absent));
-        if (!is_kept || indexes_by_key_.contains(key)) continue;
+        RS_RETURN_IF_ERROR(name_candidate(options_, snapshot_, series_, absent));
+        if (!is_selected(absent) || std::ranges::count(found_.candidates, key, &Candidate::key) > 0)
+          continue;
         RS_RETURN_IF_ERROR(complete_target(absent));
       }
       PartitionTarget& target = candidate.target;
@@ -369,20 +314,24 @@ class TargetSelector {
           (candidate.partition != nullptr && candidate.partition->is_expired())) {
         continue;
       }
-      for (const std::string& text : texts) {
-        RS_ASSIGN_OR_RETURN(const std::string url, client::resolve_url_option("--input", text));
-        RS_ASSIGN_OR_RETURN(const bool has_files, has_unlisted_files(candidate, url));
-        if (!has_files) continue;
-        target.unlisted_files.push_back(dataset::make_pending_url(
-            url, proto::PendingFile::UNLISTED, "an earlier command had --input " + template_text));
+      for (const PathTemplate::Match& match : key_matches) {
+        RS_ASSIGN_OR_RETURN(const std::string url,
+                            client::resolve_url_option("--input", match.text));
+        RS_ASSIGN_OR_RETURN(const uint64_t listing_hash, hash_unlisted_input(candidate, url));
+        if (listing_hash == 0) continue;
+        target.unlisted_files
+            .emplace_back(
+                dataset::make_pending_url(url, proto::PendingFile::UNLISTED,
+                                          "an earlier command had --input " + template_text))
+            .set_listing_hash(listing_hash);
       }
       if (!absent.target.unlisted_files.empty()) candidates_.push_back(std::move(absent));
     }
     return {};
   }
 
-  // Returns whether the input `url` has a file that is in no input of the candidate.
-  Result<bool> has_unlisted_files(const Candidate& candidate, const std::string& url) {
+  // Returns a hash of the files of the input `url`, or 0 if all are in an input of the candidate.
+  Result<uint64_t> hash_unlisted_input(const Candidate& candidate, const std::string& url) {
     proto::JobRequest request = candidate.target.request;
     if (candidate.partition != nullptr) {
       for (const std::string& recorded_url : candidate.partition->request().input_urls()) {
@@ -391,53 +340,69 @@ class TargetSelector {
         }
       }
     }
-    if (std::ranges::count(request.input_urls(), url) > 0) return false;
+    if (std::ranges::count(request.input_urls(), url) > 0) return 0;
     proto::JobRequest former_request = request;
     former_request.clear_input_urls();
     former_request.add_input_urls(url);
-    RS_ASSIGN_OR_RETURN(const auto former_urls, list_file_urls(former_request));
-    if (former_urls.empty() || request.input_urls().empty()) return !former_urls.empty();
-    RS_ASSIGN_OR_RETURN(const auto listed_urls, list_file_urls(request));
-    return !std::ranges::includes(listed_urls, former_urls);
+    RS_ASSIGN_OR_RETURN(const auto former_files, list_files(former_request));
+    if (former_files.empty()) return 0;
+    if (!request.input_urls().empty()) {
+      RS_ASSIGN_OR_RETURN(const auto listed_files, list_files(request));
+      if (std::ranges::includes(listed_files, former_files)) return 0;
+    }
+    uint64_t hash = 0;
+    for (const auto& [file_url, file_hash] : former_files) hash += file_hash;
+    return hash;
   }
 
-  // An input URL that several partitions have belongs to the primary one, or else to the newest.
-  void find_foreign_inputs() {
-    std::map<std::string_view, std::string_view> owner_names;
-    for (const proto::Partition& partition : snapshot_.partitions()) {
-      if (!find_partition_key(options_, partition.name())) continue;
-      for (const std::string& url : partition.request().input_urls()) {
-        owner_names[url] = partition.name();
-      }
-    }
-    for (const Candidate& candidate : candidates_) {
-      for (const std::string& url : candidate.target.request.input_urls()) {
-        if (!candidate.target.is_preparation) owner_names[url] = candidate.target.name;
+  // The owner of an input is that of the log, unless the command gives it to a later partition, or
+  // names one that has no output yet.
+  void assign_shared_inputs() {
+    const dataset::InputOwners owners(snapshot_);
+    std::map<std::string_view, const Candidate*> takers;  // By URL.
+    for (Candidate& candidate : candidates_) {
+      const PartitionTarget& target = candidate.target;
+      if (target.is_preparation || candidate.is_stray) continue;
+      const bool is_new = candidate.partition == nullptr ||
+                          (target.is_named && candidate.partition->outputs().empty() &&
+                           !target.request.allow_empty());
+      for (const std::string& url : target.request.input_urls()) {
+        if (is_new || std::ranges::count(candidate.dated_urls, url) > 0 ||
+            &owners.find_input_owner(*candidate.partition, url) == candidate.partition) {
+          takers[url] = &candidate;
+        }
       }
     }
     for (Candidate& candidate : candidates_) {
       if (candidate.partition == nullptr) continue;
+      PartitionTarget& target = candidate.target;
+      const auto find_owner_name = [&](const std::string& url) -> const std::string& {
+        const auto taker = takers.find(url);
+        return taker != takers.end() ? taker->second->target.name
+                                     : owners.find_input_owner(*candidate.partition, url).name();
+      };
       for (const std::string& url : candidate.partition->request().input_urls()) {
-        if (owner_names[url] == candidate.target.name) continue;
-        candidate.target.foreign_input_urls.push_back(url);
+        if (find_owner_name(url) != target.name) target.foreign_input_urls.push_back(url);
+      }
+      for (const std::string& url : target.undated_input_urls) {
+        if (find_owner_name(url) == target.name) continue;
+        target.foreign_input_urls.push_back(url);
+        if (!target.is_named || found_.undated_texts.empty()) continue;
+        selection_.notices.push_back(
+            fmt::format("partition={} gets no files from input={}, which belongs to the later "
+                        "partition={}",
+                        target.name, url, find_owner_name(url)));
       }
     }
   }
 
   const SyncOptions& options_;
   const proto::DatasetSnapshot& snapshot_;
-  const std::string series_;
-  std::vector<Candidate> candidates_;
-  std::map<std::string, size_t> indexes_by_key_;  // Until the candidates are sorted.
-  std::vector<PathTemplate> input_templates_;
-  std::vector<std::string> resolved_templates_;  // Of input_templates_.
+  const Series& series_;
+  const CandidateSet found_;
+  std::vector<Candidate> candidates_;  // The selected ones.
   const std::shared_ptr<input::ChecksumSearchCache> search_cache_ =
       std::make_shared<input::ChecksumSearchCache>();
-  std::vector<std::string> undated_texts_;
-  std::string undated_list_file_;
-  std::string first_key_;
-  std::string last_sorted_key_;
-  std::string night_key_;
   PartitionSelection selection_;
 };
 
@@ -445,39 +410,10 @@ class TargetSelector {
 
 Result<PartitionSelection> select_targets(const SyncOptions& options,
                                           const proto::DatasetSnapshot& snapshot) {
-  return TargetSelector(options, snapshot).select_targets();
-}
-
-std::string find_series(const SyncOptions& options, const proto::DatasetSnapshot& snapshot) {
-  std::optional<std::string> own_series;
-  bool has_other_series = false;
-  for (const proto::Partition& partition : snapshot.partitions()) {
-    if (partition.tables().empty()) continue;
-    if (find_partition_key(options, partition.name())) {
-      own_series = partition.series();
-    } else {
-      has_other_series = true;
-    }
-  }
-  if (options.night && options.name_template.empty())
-    return own_series.value_or(options.night->name);
-  return own_series.value_or(has_other_series ? options.name_template : "");
-}
-
-std::optional<std::string> find_partition_key(const SyncOptions& options, const std::string& name) {
-  if (options.night && options.name_template.empty()) {
-    return name == options.night->name ? std::optional(name) : std::nullopt;
-  }
-  if (options.name_template.empty()) return name.substr(name.rfind('/') + 1);
-  const Result<PathTemplate> name_template = PathTemplate::parse("--output", options.name_template);
-  if (!name_template.ok()) return std::nullopt;
-  const auto count_slashes = [](std::string_view path) { return std::ranges::count(path, '/'); };
-  const std::string directory = name_template->get_directory();
-  if (count_slashes(name) != count_slashes(options.name_template) ||
-      (directory != "." && !name.starts_with(directory + '/'))) {
-    return std::nullopt;
-  }
-  return name_template->match_suffix(name);
+  RS_ASSIGN_OR_RETURN(const Series series, find_series(options, snapshot));
+  RS_RETURN_IF_ERROR(check_new_series(options, snapshot, series));
+  RS_ASSIGN_OR_RETURN(CandidateSet found, find_candidates(options, snapshot, series));
+  return TargetSelector(options, snapshot, series, std::move(found)).select_targets();
 }
 
 }  // namespace rangesort::sync

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -33,6 +32,8 @@ struct PartitionTarget {
   std::vector<std::string> foreign_input_urls;
   std::vector<std::string> ended_exclusions;  // Canonical patterns.
   std::vector<proto::Retraction> withdrawals;
+  std::vector<std::string> undated_input_urls;  // Those of `request` that no template has given.
+  Status refusal;  // Of its name or its inputs. Nothing is then sorted or recorded for it.
   // If not empty, why its first input is only reported as missed until a command names it.
   std::string missed_reason;
   bool is_named = false;    // By --partition, --rebuild or the nightly command.
@@ -53,18 +54,14 @@ struct PartitionSelection {
   std::vector<PartitionTarget> targets;  // In order of their keys.
   // The command's resolved templates, unless it is limited to earlier partitions, as a repair is.
   std::vector<std::string> current_templates;
+  std::string series;
   std::vector<std::string> notices;
+  std::vector<std::string> warnings;  // Each makes the result incomplete.
 };
 
 // Lists the directories that the templates lead to, and the files of those before the first
 // partition and of former templates.
 Result<PartitionSelection> select_targets(const SyncOptions& options,
                                           const proto::DatasetSnapshot& snapshot);
-
-// Returns the series of the command's new partitions: that of its other ones, if it has any.
-std::string find_series(const SyncOptions& options, const proto::DatasetSnapshot& snapshot);
-
-// Returns the key of the partition with that name, if it is one of the command's series.
-std::optional<std::string> find_partition_key(const SyncOptions& options, const std::string& name);
 
 }  // namespace rangesort::sync

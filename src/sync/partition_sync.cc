@@ -422,6 +422,14 @@ class PartitionSync {
       return wait_for_job(transaction, *job);
     }
     RS_RETURN_IF_ERROR(dataset::abort_transaction(log_, transaction.transaction_id()));
+    // The nightly script of release 1.3 may still sort late files, which the next sync adopts.
+    if (job && proto::is_unfinished(job->state()) && job->dataset_url().empty() &&
+        transaction.output_path() != target_.name) {
+      return make_error(
+          StatusCode::kUnavailable,
+          "the standalone job_id={} writes output={}; repeat the command once it has ended",
+          job->job_id(), job->output());
+    }
     // The input has changed since the plan.
     if (get_attached_reason(refusal) == kReasonAllSorted && job_count_ < kMaxJobCount) return {};
     RS_RETURN_IF_ERROR(record_missed_input(plan, get_message(refusal)));
@@ -483,6 +491,7 @@ Result<PartitionPlan> plan_target(const std::string& root_url,
                                   const PartitionTarget& target, FileCache& cache,
                                   const std::stop_token& stop_token) {
   dataset::PartitionView view(root_url, snapshot, target.name);
+  if (!target.key.empty()) view.partition.set_key(target.key);
   view.partition.set_series(target.series);
   view.partition.set_has_own_sources(target.has_own_sources);
   PartitionTarget remaining = target;

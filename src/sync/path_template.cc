@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-#include <absl/time/civil_time.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +9,8 @@
 #include <span>
 #include <vector>
 
+#include "dataset/partition_order.h"
+#include "input/deleted_markers.h"
 #include "input/directory_reader.h"
 #include "input/file_names.h"
 #include "storage/url.h"
@@ -53,7 +54,7 @@ bool try_bind(std::string_view placeholder, std::string_view text, Values& value
   if (placeholder == "{partition}") return try_assign(values.partition, text);
   if (placeholder == "{year}") return is_number(text, 4, 4) && try_assign(values.year, text);
   if (placeholder == "{date}") {
-    return is_date(text) && try_assign(values.year, text.substr(0, 4)) &&
+    return dataset::is_date_key(text) && try_assign(values.year, text.substr(0, 4)) &&
            try_assign(values.month, text.substr(5, 2)) && try_assign(values.day, text.substr(8));
   }
   const bool is_month = placeholder.ends_with("month}");
@@ -97,8 +98,33 @@ std::string format_key(const Values& values) {
   return key;
 }
 
+// Returns the year, month and day of the first date in `key`, as far as it has them.
+Values find_date_values(const std::string& key) {
+  static const std::regex kDatePattern(R"((\d{4})(?:-(\d\d)(?:-(\d\d))?)?)");
+  std::smatch date;
+  std::regex_search(key, date, kDatePattern);
+  return {key, date[1], date[2], date[3]};
+}
+
+// A key with a full date is unique, whatever directory it is delivered to.
+bool loses_date(const Values& values) {
+  if (values.partition.empty() || (values.year + values.month + values.day).empty()) return false;
+  const Values own = find_date_values(values.partition);
+  const auto is_lost = [&](const std::string& value) {
+    return values.partition.find(value) == std::string::npos;
+  };
+  return own.day.empty() && (is_lost(values.year) || is_lost(values.month) || is_lost(values.day));
+}
+
 std::vector<std::string> split_path(std::string_view path) {
   return absl::StrSplit(std::string(path), '/', absl::SkipEmpty());
+}
+
+std::string describe_marker(const std::string& url, std::string_view state) {
+  return fmt::format(
+      "input={}: this {}object may mark a prefix, whose objects MinIO then does not list; delete "
+      "it with all its versions and delete markers",
+      url, state);
 }
 
 // Reads only the directories that lead to the last placeholder.
@@ -113,7 +139,7 @@ class TemplateWalk {
     if (std::ranges::none_of(patterns, has_placeholder)) {
       std::string path = text;
       for (const std::string& pattern : patterns) path += '/' + pattern;
-      matches_[format_key(values)].insert(path + final_slash_);
+      matches_.paths[format_key(values)].insert({path + final_slash_, loses_date(values)});
       return {};
     }
     const std::string& pattern = patterns.front();
@@ -137,12 +163,43 @@ class TemplateWalk {
     const input::EntryQuery query{pattern.substr(0, pattern.find_first_of("*?[\\{")), is_selected,
                                   /*is_shallow=*/true, /*needs_only_names=*/true};
     RS_ASSIGN_OR_RETURN(const input::Entries entries, reader_.read_entries(url, query));
+    const auto add_obstacle = [&](const std::string& entry_url, std::string message, bool is_link) {
+      const std::string name = storage::get_base_name(entry_url);
+      if (!is_selected(name) || input::is_excluded(options_, entry_url)) return;
+      matches_.obstacles.push_back(
+          {entry_url, format_key(matches_by_name.at(name).first), std::move(message), is_link});
+    };
+    std::set<std::string_view> directory_urls;
     for (const input::Entry& entry : entries) {
+      if (entry.type == input::Entry::Type::kDirectory) directory_urls.insert(entry.file.url);
+    }
+    for (const input::Entry& entry : entries) {
+      const std::string& entry_url = entry.file.url;
       RS_RETURN_IF_ERROR(keep_outage(entry.error));
-      if (entry.type == input::Entry::Type::kFile && patterns.size() > 1) continue;
-      const auto& [bound, resolved] = matches_by_name.at(storage::get_base_name(entry.file.url));
-      RS_RETURN_IF_ERROR(
-          add_matches(entry.file.url, join_text(resolved), patterns.subspan(1), bound));
+      if (absl::IsInvalidArgument(entry.error)) {
+        add_obstacle(entry_url, get_message(entry.error) + "; repair it", /*is_link=*/true);
+        continue;
+      }
+      if (entry.type == input::Entry::Type::kFile && patterns.size() > 1) {
+        if (is_s3_url(url) && !directory_urls.contains(entry_url) &&
+            input::get_extension(entry_url).empty() &&
+            input::may_name_directory(storage::get_base_name(entry_url))) {
+          add_obstacle(entry_url, describe_marker(entry_url, ""), /*is_link=*/false);
+        }
+        continue;
+      }
+      const auto& [bound, resolved] = matches_by_name.at(storage::get_base_name(entry_url));
+      RS_RETURN_IF_ERROR(add_matches(entry_url, join_text(resolved), patterns.subspan(1), bound));
+    }
+    // Beside files alone, a deleted object was probably an archived file.
+    if (!is_s3_url(url) || (patterns.size() == 1 && directory_urls.empty() && !entries.empty())) {
+      return {};
+    }
+    const input::ListedPrefix prefix{url, query.name_prefix + '*'};
+    RS_ASSIGN_OR_RETURN(const auto marker_urls,
+                        input::find_deleted_markers(options_, {&prefix, 1}));
+    for (const std::string& marker_url : marker_urls) {
+      add_obstacle(marker_url, describe_marker(marker_url, "deleted "), /*is_link=*/false);
     }
     return {};
   }
@@ -207,22 +264,28 @@ std::optional<std::string> PathTemplate::match_suffix(std::string_view path) con
   return format_key(values);
 }
 
+std::optional<std::string> PathTemplate::match_path(std::string_view path) const {
+  const std::string_view directory = std::string_view(text_).substr(0, get_relative_offset());
+  if (!path.starts_with(directory) || split_path(path).size() != split_path(text_).size()) {
+    return std::nullopt;
+  }
+  return match_suffix(path);
+}
+
 Result<std::string> PathTemplate::format_path(const std::string& key) const {
-  static const std::regex kDatePattern(R"((\d{4})(?:-(\d\d)(?:-(\d\d))?)?)");
-  std::smatch date;
-  std::regex_search(key, date, kDatePattern);
+  const Values date = find_date_values(key);
   const auto remove_zero = [](const std::string& value) {
     return value.substr(value.starts_with('0') ? 1 : 0);
   };
   // In the order of kPlaceholders.
   const std::array<std::string, kPlaceholders.size()> values = {
       key,
-      date[3].matched ? date[0].str() : "",
-      date[1],
-      date[2],
-      date[3],
-      remove_zero(date[2]),
-      remove_zero(date[3])};
+      date.day.empty() ? "" : fmt::format("{}-{}-{}", date.year, date.month, date.day),
+      date.year,
+      date.month,
+      date.day,
+      remove_zero(date.month),
+      remove_zero(date.day)};
   std::string path;
   for (std::string_view rest = text_;;) {
     const auto [offset, placeholder] = find_placeholder(rest);
@@ -252,12 +315,6 @@ Result<PathTemplate::Matches> PathTemplate::find_matches(const proto::InputOptio
   TemplateWalk walk(*reader, options, text_.ends_with('/') ? "/" : "");
   RS_RETURN_IF_ERROR(walk.add_matches(url, text, split_path(text_.substr(offset)), {}));
   return walk.take_matches();
-}
-
-bool is_date(std::string_view text) {
-  absl::CivilDay day;
-  return text.size() == 10 && absl::ParseCivilTime(std::string(text), &day) &&
-         absl::FormatCivilTime(day) == text;
 }
 
 }  // namespace rangesort::sync

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "proto/job.pb.h"
@@ -28,12 +29,29 @@ class PathTemplate {
   // Returns the key of `path`, whose last components are compared with get_relative_text.
   std::optional<std::string> match_suffix(std::string_view path) const;
 
+  // Likewise for all of `path`. Without a directory in the text, `path` has none either.
+  std::optional<std::string> match_path(std::string_view path) const;
+
   // Returns kInvalidArgument if the template needs a date that `key` does not have.
   Result<std::string> format_path(const std::string& key) const;
 
-  // Returns by key the text with the values that existing paths have. Globs stay in it. {partition}
-  // matches no hidden, unfinished or excluded name. Requires: has_placeholders().
-  using Matches = std::map<std::string, std::set<std::string>>;
+  struct Match {
+    std::string text;         // With the values that an existing path has. Globs stay in it.
+    bool loses_date = false;  // Its key lacks the year, month or day that the path has beside it.
+    auto operator<=>(const Match&) const = default;
+  };
+  // A name that the template matches, and below which nothing can be listed.
+  struct Obstacle {
+    std::string url;
+    std::string key;  // As far as the placeholders up to that name give it.
+    std::string message;
+    bool is_link = false;  // Otherwise an object that MinIO lists instead of a prefix.
+  };
+  struct Matches {
+    std::map<std::string, std::set<Match>> paths;  // By key.
+    std::vector<Obstacle> obstacles;
+  };
+  // {partition} matches no hidden, unfinished or excluded name. Requires: has_placeholders().
   Result<Matches> find_matches(const proto::InputOptions& options) const;
 
  private:
@@ -43,8 +61,5 @@ class PathTemplate {
 
   std::string text_;
 };
-
-// Returns whether `text` is a valid YYYY-MM-DD.
-bool is_date(std::string_view text);
 
 }  // namespace rangesort::sync

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "dataset/input_owner.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_indexes.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
+#include "input/file_names.h"
 #include "input/input_listing.h"
 #include "output/manifest_warnings.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 #include "tools/verified_input.h"
 
@@ -59,6 +62,66 @@ Status read_latest_checksums(const dataset::Log& log, const std::string& partiti
                              [&](const proto::SourceRow& row) {
                                checksums[row.file().url()] = row.file().digest().checksum();
                              });
+}
+
+// Returns the URLs of the output's sources at which the log expects other content by now.
+Result<std::set<std::string>> list_overwritten_urls(
+    const dataset::Log& log, const dataset::SelectedOutput& output,
+    const std::map<std::string, uint64_t>& latest_checksums, VerifyReport& report) {
+  const proto::Partition& partition =
+      *dataset::find_partition(log.get_snapshot(), output.partition->name());
+  std::set<std::string_view> acknowledged_urls;
+  for (const proto::PendingFile& pending : partition.pending_files()) {
+    if (pending.is_acknowledged()) acknowledged_urls.insert(pending.file().url());
+  }
+  proto::JobRequest foreign_request;
+  for (const std::string& url : dataset::list_foreign_inputs(log.get_snapshot(), partition)) {
+    foreign_request.add_input_urls(url);
+  }
+  const input::InputMatcher foreign_inputs(foreign_request);
+  std::set<std::string> urls;
+  const auto add_source = [&](const proto::SourceId&, const proto::SourceFile& source) {
+    const std::string& url = source.url();
+    const auto latest = latest_checksums.find(url);
+    if (latest != latest_checksums.end() && latest->second != source.digest().checksum()) {
+      urls.insert(url);
+      return;
+    }
+    const bool is_acknowledged = acknowledged_urls.contains(url);
+    if (!is_acknowledged && !foreign_inputs.is_selected(url)) return;
+    const Result<proto::InputFile> file = storage::pin_file(url);
+    if (!file.ok() || file->version() == source.version()) return;
+    urls.insert(url);
+    if (!is_acknowledged) return;
+    report.notices.push_back(
+        fmt::format("path={} has an acknowledged change, so output={} has its earlier records", url,
+                    output.url));
+  };
+  RS_RETURN_IF_ERROR(dataset::visit_output_sources(log.get_root_url(), *output.partition,
+                                                   *output.entry, add_source));
+  return urls;
+}
+
+// A sync needs the tables of all partitions, also of those without a live output.
+Status check_source_tables(const dataset::OutputSelection& selection, VerifyReport& report) {
+  const std::vector<const proto::Partition*> selected = selection.list_partitions();
+  const auto& partitions = selection.get_snapshot().partitions();
+  if (std::ranges::any_of(partitions, [&](const proto::Partition& partition) {
+        return !partition.is_expired() && std::ranges::count(selected, &partition) == 0;
+      })) {
+    return {};
+  }
+  const std::string& root_url = selection.get_log().get_root_url();
+  for (const proto::Partition& partition : partitions) {
+    for (const proto::SourceTableInfo& table : partition.tables()) {
+      Status status = dataset::read_source_table(root_url, table.table_id()).status();
+      status.Update(dataset::read_checksum_index(root_url, table.table_id()).status());
+      status.Update(dataset::read_url_index(root_url, table.table_id()).status());
+      if (std::ranges::count(report.problems, get_message(status)) > 0) continue;
+      RS_RETURN_IF_ERROR(record_problem(status, report));
+    }
+  }
+  return {};
 }
 
 // The newest version counts, since the input also has the files that arrived later.
@@ -129,13 +192,22 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
           read_latest_checksums(selection.get_log(), output.partition->name(), latest_checksums),
           report));
     }
-    RS_ASSIGN_OR_RETURN(const VerifyReport part,
-                        verify_output({.output_url = output.url,
-                                       .is_output_only = is_output_only,
-                                       .allows_absent_input = true,
-                                       .latest_checksums = &latest_checksums,
-                                       .retracted_sources = manifest->retracted_sources},
-                                      run_tasks));
+    Result<std::set<std::string>> overwritten_urls = std::set<std::string>();
+    if (!is_output_only) {
+      overwritten_urls =
+          list_overwritten_urls(selection.get_log(), output, latest_checksums, report);
+      // add_live_sources has reported a damaged table.
+      RS_RETURN_IF_ERROR(keep_outage(overwritten_urls.status()));
+    }
+    RS_ASSIGN_OR_RETURN(
+        const VerifyReport part,
+        verify_output({.output_url = output.url,
+                       .is_output_only = is_output_only,
+                       .allows_absent_input = true,
+                       .latest_checksums = &latest_checksums,
+                       .overwritten_urls = overwritten_urls.value_or(std::set<std::string>()),
+                       .retracted_sources = manifest->retracted_sources},
+                      run_tasks));
     add_report(part, report);
     const proto::RecordTotals live = dataset::get_live_totals(*output.entry);
     if (part.problems.empty() &&
@@ -160,6 +232,7 @@ Result<VerifyReport> verify_dataset(const dataset::OutputSelection& selection,
       if (pending.reason() == proto::PendingFile::CHANGED) report.changed_files.push_back(url);
     }
   }
+  RS_RETURN_IF_ERROR(check_source_tables(selection, report));
   if (report.absent_file_count > 0) {
     report.notices.push_back(
         fmt::format("file_count={} of the input are absent or corrected, so their recorded totals "

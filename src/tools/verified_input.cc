@@ -14,6 +14,7 @@
 #include "input/file_names.h"
 #include "input/late_outputs.h"
 #include "output/input_list.h"
+#include "output/merged_outputs.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
 #include "proto/record_sizes.h"
@@ -72,7 +73,8 @@ std::set<std::string> list_copy_urls(const output::InputList& list) {
 }
 
 void add_checksums(const std::string& url, const output::Manifest& manifest, auto& checksums) {
-  const auto sources = output::read_sources(url, manifest).value_or(output::OutputSources());
+  auto sources = output::read_sources(url, manifest).value_or(output::OutputSources());
+  output::resolve_logged_sources("", dataset::read_logged_sources, sources).IgnoreError();
   for (const proto::SourceFile& file : sources.files) checksums.insert(file.digest().checksum());
 }
 

@@ -115,7 +115,8 @@ Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Man
   std::vector<uint8_t> is_absent(listed_files->files.size());
   const auto pin_input = [&](size_t index) -> Result<proto::InputFile> {
     const proto::InputFile& listed_file = listed_files->files[index];
-    is_absent[index] = uses_listed_totals && !listed_file.sorted_output_url().empty();
+    is_absent[index] = (uses_listed_totals && !listed_file.sorted_output_url().empty()) ||
+                       options.overwritten_urls.contains(listed_file.url());
     if (is_absent[index]) return proto::InputFile();
     // In a dataset, the records that follow a lone header are a late file.
     if (options.allows_absent_input && manifest.text && listed_file.digest().record_count() == 0) {

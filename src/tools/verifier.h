@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct VerifyOptions {
   bool allows_absent_input = false;
   // So does one that is recorded here, by URL, with another checksum. It outlives the call.
   const std::map<std::string, uint64_t>* latest_checksums = nullptr;
+  std::set<std::string> overwritten_urls;  // So does each of these.
   // Their records count neither in the output nor in the input. As in output::Manifest.
   std::vector<output::RetractedSource> retracted_sources;
 };

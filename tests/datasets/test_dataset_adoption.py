@@ -189,6 +189,7 @@ def test_later_standalone_output_with_a_sorted_file_is_reported_until_one_is_wit
     nights.run_nightly(DAYS[0], expected_status=4)
     assert list_pending_reasons(nights) == {f"{DAYS[0]}/b.dat": "duplicated"}
     assert "held twice" in nights.run_read(expected_status=2).stderr
+    nights.run_command("init", "--corrections", "retract")
     nights.withdraw_file(f"{DAYS[0]}/b.dat")
     nights.run_nightly(DAYS[0])
     nights.check_complete()
@@ -351,6 +352,7 @@ def test_file_of_a_deleted_output_waits_for_a_declaration(cluster, release, day,
         if path.endswith((UNSORTED_PATH, BAD_PATH)) or (day == DAYS[1] and day in path):
             week.inputs.delete_file(path)
     week.run_command("init")
+    week.declare_sparse_dates()
     week.run_command("acknowledge", "--file", week.get_file_url(BAD_PATH))
     content = week.run_read().stdout
     week.run_sync(expected_status=4)
@@ -375,6 +377,7 @@ def test_orphaned_content_is_sorted_by_no_other_night(cluster):
     month_url = delete_merged_night(week, DAYS[1])
     week.inputs.delete_directory(f"scans/{DAYS[1]}")
     week.run_command("init")
+    week.declare_sparse_dates()
     week.run_sync(expected_status=4)
     content = week.run_read().stdout
     orphaned_paths = [f"{DAYS[2]}/resent.dat", f"{DAYS[3]}/moved.dat", f"{DAYS[9]}/moved.dat"]

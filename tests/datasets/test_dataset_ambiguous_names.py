@@ -23,7 +23,10 @@ def test_file_name_that_is_also_a_glob_withdraws_no_other_file(nights):
 
 @pytest.mark.parametrize("glob", ["d[1]", "/"])
 def test_partition_name_that_is_also_a_glob_expires_no_other_partition(nights, glob):
-    nights.add_files("d[1]/a.dat", "d1/a.dat")
+    nights.add_files("d[1]/a.dat")
+    nights.run_sync()
+    nights.archive_input("d[1]")
+    nights.add_files("d1/a.dat")
     nights.run_sync()
     nights.run_command("expire", "--partition", glob, expected_status=2)
     nights.run_read("--partition", glob, expected_status=2)
@@ -69,9 +72,11 @@ def test_read_refuses_partitions_that_have_sorted_a_file_independently(nights, c
     records = nights.deliver_file(f"{FIRST}/a.dat")
     nights.run_nightly(FIRST)
     name = f"audit-{FIRST}" if cause == "second series" else SECOND
+    nights.copy_file(f"{FIRST}/a.dat", f"audit/{FIRST}/a.dat")
+    directory = f"audit/{FIRST}" if cause == "second series" else FIRST
     nights.cluster.run_command(
         "dataset", "nightly", *nights.get_cluster_options(), "--key", KEY, "--stable",
-        "--input", nights.get_file_url(FIRST), "--output", f"{nights.url}/{name}")
+        "--input", nights.get_file_url(directory), "--output", f"{nights.url}/{name}")
     assert "would be held twice" in nights.run_read(expected_status=2).stderr
     nights.check_records([records], "--partition", name)
     nights.check_records([records, records], "--duplicate-files", "keep")

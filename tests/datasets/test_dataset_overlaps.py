@@ -80,6 +80,7 @@ def test_changed_copies_of_a_range_are_pending_until_they_are_kept(nights):
 
 
 def test_copies_of_a_large_range_that_starts_with_filler_are_pending(nights):
+    nights.declare_sparse_dates()
     nights.expected_files["padded"] = nights.deliver_file(
         f"{DAYS[0]}/padded.dat", np.vstack([make_scans(20_000), FILLER]))
     records = sort_night_and_read_range(nights, range_index=0)

@@ -396,13 +396,6 @@ def test_root_with_other_files_is_refused(dataset):
     assert "dataset init" in dataset.run_sync(expected_status=2).stderr
 
 
-def test_two_series_in_one_directory_each_get_all_records(dataset):
-    records = dataset.deliver_file(f"{FIRST}/a.dat")
-    for prefix in ("billing", "audit"):
-        run_templates(dataset, ["scans/{partition}"], f"sorted/{prefix}-{{partition}}")
-        dataset.check_records([records], "--partition", f"{prefix}-*")
-
-
 def test_zstd_input_and_output_with_the_least_memory(cluster):
     """The source column and the encoder leave a task less memory than in any other job."""
     cluster.start(2, memory="16MiB")

@@ -144,7 +144,15 @@ def test_documented_cron_entry_sorts_the_previous_day(cluster, storage, tmp_path
     check_output(job)
 
 
-def run_service(cluster, name):
+def read_unit_command(name, options):
+    """Returns a unit's command as systemd expands it, with `options` in NIGHTLY_OPTIONS."""
+    unit = (REPOSITORY / f"deploy/rangesort-{name}.service").read_text()
+    command = re.search(r"^ExecStart=(.*) \$NIGHTLY_OPTIONS$", unit, re.MULTILINE)[1]
+    assert not re.search(r"[$%]", command.replace("$$", "")), "systemd would expand it"
+    return shlex.split(command.replace("$$", "$")) + shlex.split(options)
+
+
+def run_service(cluster, name, options=""):
     """Runs a unit's command with the documented environment file, as systemd would."""
     (cluster.directory / "rangesort-nightly").unlink(missing_ok=True)
     (cluster.directory / "rangesort-nightly").symlink_to(SCRIPT)
@@ -153,11 +161,10 @@ def run_service(cluster, name):
     config_path.write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
     page = page.replace("/etc/rangesort/nightly.toml", str(config_path)).replace(
         "=/data/", f"={cluster.storage.root}/")
-    unit = (REPOSITORY / f"deploy/rangesort-{name}.service").read_text()
-    command = re.search(r"^ExecStart=(.*)$", unit, re.MULTILINE)[1]
-    assert not re.search(r"[$%]", command.replace("$$", "")), "systemd would expand it"
-    subprocess.run(shlex.split(command.replace("$$", "$")), check=True, env={
-        **cluster.environment, **dict(re.findall(r"^(NIGHTLY_\w+)=(.*)$", page, re.MULTILINE)),
+    variables = dict(re.findall(r"^(NIGHTLY_\w+)=(.*)$", page, re.MULTILINE))
+    command = read_unit_command(name, f"{variables['NIGHTLY_OPTIONS']} {options}")
+    subprocess.run(command, check=True, env={
+        **cluster.environment, **variables,
         "RANGESORT_COORDINATOR": cluster.coordinator_addresses[0], "TZ": NOON_TIME_ZONE,
         "PATH": f"{cluster.directory}:{BINARY.parent}:{SYSTEM_PATH}"})
 
@@ -167,6 +174,15 @@ def test_nightly_service_sorts_the_previous_day(cluster, storage):
     day = START_TIME.date() - datetime.timedelta(days=1)
     job = create_job(storage, make_records(1000), directory=f"scans/{day}", output=f"sorted/{day}")
     run_service(cluster, "nightly")
+    check_output(job)
+
+
+def test_nightly_service_removes_the_quotes_of_its_options(cluster, storage):
+    cluster.start(1)
+    day = START_TIME.date() - datetime.timedelta(days=1)
+    job = create_job(storage, make_records(1000), directory=f"scans/{day}", output=f"sorted/{day}")
+    storage.write_file(f"scans/{day}/test 1.dat", make_records(10, seed=7).tobytes())
+    run_service(cluster, "nightly", "--exclude 'test *'")
     check_output(job)
 
 
@@ -182,8 +198,7 @@ def test_prepare_service_prepares_the_current_day(cluster, storage):
 
 
 def get_timer_command():
-    unit = (REPOSITORY / "deploy/rangesort-nightly.service").read_text()
-    return shlex.split(re.search(r"^ExecStart=(.*)$", unit, re.MULTILINE)[1].replace("$$", "$"))
+    return read_unit_command("nightly", "")
 
 
 def get_cron_command():

@@ -78,6 +78,7 @@ def close_first_night(nights):
 @pytest.mark.all_storages
 @pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
 def test_copy_stays_skipped_under_any_name_after_its_original_has_expired(nights, is_late):
+    nights.declare_sparse_dates()
     sort_nights_with_copy(nights, is_late)
     assert nights.list_outputs() == [DAY, NEXT_DAY]
     assert nights.get_file_url(COPY).encode() in nights.run_command("files").stdout
@@ -121,6 +122,7 @@ def test_late_file_of_an_expired_night_is_pending_and_releases_no_copy(nights, n
 @pytest.mark.parametrize("case", ["one_file", "two_files", "late_file", "renamed_neighbour"])
 def test_misfiled_file_is_in_the_dataset_once_after_its_night_is_sorted_again(nights, case):
     """A move is no declaration, so the deletion of the output loses nothing."""
+    nights.declare_sparse_dates()
     paths = [ORIGINAL, f"{DAY}/c.dat"][:1 + (case == "two_files")]
     nights.add_files(f"{DAY}/a.dat")
     if case == "late_file":

@@ -69,6 +69,7 @@ def test_complete_night_gives_no_warning_about_the_late_files_of_its_first_job(c
 
 
 def test_night_sorts_the_late_files_of_every_earlier_night(nights):
+    nights.declare_sparse_dates()
     old_days = ["2026-12-31", *DAYS[:3]]
     nights.sort_new_files(*(f"{day}/a.dat" for day in old_days))
     nights.archive_input(DAYS[1])
@@ -83,6 +84,7 @@ def test_night_sorts_the_late_files_of_every_earlier_night(nights):
 @pytest.mark.all_storages
 @pytest.mark.parametrize("has_upload", [False, True], ids=["accepted", "refused"])
 def test_missed_night_is_sorted_by_the_next_one_or_reported(nights, has_upload):
+    nights.declare_sparse_dates()
     nights.sort_new_files(f"{DAY}/a.dat")
     nights.run_nightly(NEXT_DAY, expected_status=2)
     records = nights.deliver_file(f"{NEXT_DAY}/a.dat.gz")
@@ -107,7 +109,7 @@ def test_first_night_whose_command_ran_before_its_files_is_sorted_by_the_next_on
 
 
 @pytest.mark.parametrize("location", ["config", "command_line"])
-def test_nights_without_new_records_or_not_yet_due_are_not_missed(nights, location):
+def test_nights_of_copies_or_excluded_files_or_not_yet_due_are_not_missed(nights, location):
     nights.write_config('exclude = ["*.log"]\n')
     if location == "command_line":
         nights.options = ("--exclude", "*.log")
@@ -118,7 +120,9 @@ def test_nights_without_new_records_or_not_yet_due_are_not_missed(nights, locati
     if location == "command_line":
         nights.run_nightly(DAYS[2])
     nights.deliver_file(f"{DAYS[5]}/a.dat")
-    nights.sort_new_files(f"{DAYS[4]}/a.dat")
+    nights.sort_new_files(f"{DAYS[4]}/a.dat", expected_status=4)
+    nights.check_pending(DAYS[3])
+    nights.run_sync("--partition", DAYS[3], "--allow-empty")
     nights.check_complete()
 
 
@@ -176,6 +180,7 @@ def test_nights_that_overlap_in_time_sort_a_common_file_once(cluster, is_interru
                                                              directory):
     cluster.start_coordinator()
     nights = Nights(cluster)
+    nights.declare_sparse_dates()
     nights.add_files(f"{DAY}/own.dat", f"{day}/own.dat", f"{directory or DAY}/common.dat")
     if directory:
         nights.options = ("--input", nights.get_file_url(directory))
@@ -195,6 +200,7 @@ def test_nights_that_overlap_in_time_sort_a_common_file_once(cluster, is_interru
 
 @pytest.mark.parametrize("directory", [None, "shared"], ids=["copy", "undated_input"])
 def test_nights_that_start_together_sort_a_common_file_once(nights, directory):
+    nights.declare_sparse_dates()
     nights.sort_new_files("2027-02-28/a.dat")
     nights.add_files(f"{DAY}/own.dat", f"{DAYS[19]}/own.dat", f"{directory or DAY}/common.dat")
     if directory:
@@ -208,6 +214,7 @@ def test_nights_that_start_together_sort_a_common_file_once(nights, directory):
 
 
 def test_night_does_not_abort_a_transaction_whose_job_is_about_to_be_submitted(nights):
+    nights.declare_sparse_dates()
     nights.sort_new_files("2027-02-28/a.dat")
     nights.add_files(f"{DAY}/own.dat", f"{DAYS[19]}/own.dat", "shared/common.dat")
     nights.options = ("--input", nights.get_file_url("shared"))
@@ -252,6 +259,7 @@ def test_unfinished_night_delays_no_other_dataset_and_each_command_obeys_its_tim
 @pytest.mark.all_storages
 @pytest.mark.parametrize("decision", ["sort", "expire", "acknowledge"])
 def test_nearest_night_before_the_first_is_missed_until_the_operator_decides(nights, decision):
+    nights.declare_sparse_dates()
     earlier_files = {f"{day}/a.dat": nights.deliver_file(f"{day}/a.dat") for day in DAYS[:2]}
     nights.storage.write_file(nights.get_file_path(f"{DAYS[2]}/.keep"), b"")
     nights.add_files(f"{DAYS[3]}/a.dat")
@@ -269,6 +277,9 @@ def test_nearest_night_before_the_first_is_missed_until_the_operator_decides(nig
         nights.run_command("expire", "--partition", DAYS[1])
     else:
         nights.run_command("acknowledge", "--file", nights.get_file_url(DAYS[1]))
+        nights.run_sync(expected_status=4)
+        assert nights.list_pending_urls() == [nights.get_file_url(DAYS[0])]
+        nights.run_command("acknowledge", "--file", nights.get_file_url(DAYS[0]))
     nights.run_nightly(DAYS[3])
     nights.run_sync()
     nights.check_complete()

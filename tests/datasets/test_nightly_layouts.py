@@ -27,6 +27,7 @@ DAY, NEXT_DAY = DAYS[:2]
     ("v2027/2027-01-15/04/2026-12-31", "v2027/2027-01-15/04/2027-01-01", "UTC0")])
 def test_night_sorts_the_late_file_and_skips_the_copy_of_the_previous_night(
         nights, previous_day, day, time_zone):
+    nights.declare_sparse_dates()
     nights.cluster.environment["TZ"] = time_zone
     nights.sort_new_files(f"{previous_day}/a.dat")
     nights.add_files(f"{previous_day}/late.dat")
@@ -87,8 +88,9 @@ def test_earlier_night_keeps_its_own_input(nights):
     for directory, day in (("archive", "2027-10-01"), ("depot/2027-10-02", "2027-10-02")):
         nights.add_files(f"{directory}/a.dat")
         run_nightly(nights.cluster,
-                    nights.make_nightly_job(directory).replace(output=f"sorted/{day}"))
-    nights.check_complete()
+                    nights.make_nightly_job(directory).replace(output=f"sorted/{day}"),
+                    expected_status=0 if directory == "archive" else 4)
+    nights.check_pending("depot/2027-10-01/other.dat")
 
 
 def test_command_with_the_input_of_another_night_gets_no_late_output(nights):

@@ -91,6 +91,20 @@ def test_standalone_job_for_the_output_of_a_night_refuses_that_night(nights):
     nights.check_expected_files()
 
 
+def test_late_output_of_a_standalone_job_is_awaited_and_adopted(nights):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    nights.cluster.workers[0].kill()
+    nights.cluster.submit_job(nights.make_nightly_job(f"{DAY}/b.dat").replace(
+        records=nights.add_files(f"{DAY}/b.dat"), output=f"sorted/{DAY}-late-1"))
+    nights.cluster.environment["RANGESORT_NIGHTLY_RETRY_SECONDS"] = "1"
+    command = nights.start_nightly(DAY)
+    command.wait_for_log("the standalone job_id=")
+    nights.cluster.workers[0].start()
+    assert command.wait_for_exit() == 0, command.read_log()
+    assert nights.list_outputs() == [DAY, f"{DAY}-late-1"]
+    nights.check_complete()
+
+
 def test_restored_prepared_job_sorts_no_file_again(cluster):
     cluster.state_url, backup_path = cluster.directory / "state", cluster.directory / "backup"
     cluster.start(1)

@@ -13,6 +13,7 @@ SHARED = "shared/x.dat"
 @pytest.fixture
 def nights(nights, storage):
     """Has sorted its first night, with the file SHARED."""
+    nights.declare_sparse_dates()
     nights.options = ("--input", nights.get_file_url("shared"))
     nights.add_files(SHARED)
     nights.sort_new_files(f"{DAY}/a.dat")

@@ -121,6 +121,10 @@ class Dataset:
         return self.run_command("move-input", "--from", self.get_file_url(""),
                                 "--to", other.get_file_url(""), **arguments)
 
+    def declare_sparse_dates(self):
+        """Declares that no date between two partitions is expected."""
+        self.run_command("init", "--expected-interval", "8784h")
+
     def declare_separation(self, other):
         self.run_command("separate-inputs", "--input", self.get_file_url(""),
                          "--input", other.get_file_url(""))

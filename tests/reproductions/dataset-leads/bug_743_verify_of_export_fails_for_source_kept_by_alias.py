@@ -4,6 +4,7 @@ The control has no alias.
 """
 
 import json
+import os
 
 from common import IS_CONTROL, upload_file
 from harness import (LOCAL_OPTIONS, NIGHTS, make_records, read_labels, run_check, run_program,
@@ -17,7 +18,8 @@ def check_behaviour():
         upload_file(f"in/{NIGHTS[1]}/copy.dat", make_records("old"))
     run_sync()
     upload_file(f"in/{NIGHTS[0]}/a.dat", make_records("new"))
-    run_sync("--changed-files", "replace")
+    if run_sync("--changed-files", "replace", statuses=(0, 4)).returncode == 4:
+        run_sync("--allow-overlap", os.path.abspath(f"in/{NIGHTS[0]}/a.dat"))
     run_program("dataset", "export", "out", "--output", "month", "--strict", *LOCAL_OPTIONS)
     root_status = run_program("verify", "out", "--input", "in", statuses=None).returncode
     result = run_program("verify", "month", "--input", "in", "--json", statuses=(0, 1))

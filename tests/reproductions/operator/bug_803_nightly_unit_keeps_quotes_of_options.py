@@ -12,10 +12,13 @@ from common import IS_CONTROL, PROGRAM, REPOSITORY
 from harness import run_check
 
 
-def read_unit_command():
+def read_unit_command(options):
     lines = (REPOSITORY / "deploy/rangesort-nightly.service").read_text().splitlines()
     line = next(line for line in lines if line.startswith("ExecStart="))
-    return shlex.split(line.removeprefix("ExecStart=").replace("$$", "$").replace("%%", "%"))
+    words = shlex.split(line.removeprefix("ExecStart=").replace("$$", "$").replace("%%", "%"))
+    # systemd splits a variable that is a whole word, and removes its quotes.
+    return [part for word in words
+            for part in (shlex.split(options) if word == "$NIGHTLY_OPTIONS" else [word])]
 
 
 def check_options(workspace):
@@ -32,7 +35,7 @@ def check_options(workspace):
         "PATH": f"{program_directory}:{workspace.environment['PATH']}",
         "RANGESORT_COORDINATOR": workspace.address, "NIGHTLY_INPUT": "scans",
         "NIGHTLY_OUTPUT": "sorted", "NIGHTLY_OPTIONS": f"--key 0:10 --exclude {pattern}"}
-    program, *arguments = read_unit_command()
+    program, *arguments = read_unit_command(workspace.environment["NIGHTLY_OPTIONS"])
     result = workspace.run_command(*arguments, program=program, expected_status=None)
     if result.returncode == 2:
         return False, f"the options are refused: {result.stderr}"

@@ -1,0 +1,93 @@
+#include "sync/partition_gaps.h"
+
+#include <absl/time/civil_time.h>
+
+#include <algorithm>
+#include <chrono>
+#include <span>
+
+#include "dataset/partition_order.h"
+#include "dataset/pending_changes.h"
+#include "dataset/snapshot.h"
+#include "input/file_names.h"
+#include "storage/url.h"
+
+namespace rangesort::sync {
+namespace {
+
+constexpr int64_t kDayMs = std::chrono::milliseconds(std::chrono::days(1)).count();
+
+absl::CivilDay parse_day(const std::string& key) {
+  absl::CivilDay day;
+  absl::ParseCivilTime(key, &day);
+  return day;
+}
+
+Status add_gap(const SyncOptions& options, const proto::DatasetSnapshot& snapshot,
+               const Series& series, const std::string& key, dataset::Changes& changes) {
+  RS_ASSIGN_OR_RETURN(const std::string name, series.name_template.format_path(key));
+  if (dataset::find_partition(snapshot, name) != nullptr) return {};
+  proto::PartitionOptions& partition = *changes.emplace_back().mutable_options();
+  partition.set_partition(name);
+  partition.set_key(key);
+  partition.set_name_template(series.name_template.get_text());
+  partition.set_series(series.id);
+  RS_ASSIGN_OR_RETURN(const std::string text, format_expected_input(options, key));
+  RS_ASSIGN_OR_RETURN(const std::string url, client::resolve_url_option("--input", text));
+  proto::PendingChange& pending = *changes.emplace_back().mutable_pending();
+  pending.set_partition(name);
+  (*pending.add_added() = dataset::make_pending_url(url, proto::PendingFile::MISSED,
+                                                    "nothing was delivered for this date"))
+      .set_is_absent(true);
+  return {};
+}
+
+}  // namespace
+
+int64_t count_days_between(const std::string& first_key, const std::string& last_key) {
+  return parse_day(last_key) - parse_day(first_key);
+}
+
+Result<std::string> format_expected_input(const SyncOptions& options, const std::string& key) {
+  const std::vector<std::string>& texts = options.job.input_urls;
+  for (const std::string& text : texts) {
+    RS_ASSIGN_OR_RETURN(const auto input, PathTemplate::parse("--input", text));
+    if (input.has_placeholders() && input.format_path(key).ok()) return input.format_path(key);
+  }
+  // The files of an input without a placeholder are another partition's, so this one is beside it.
+  RS_ASSIGN_OR_RETURN(
+      const std::string url,
+      client::resolve_url_option("--input", texts.empty() ? options.root_url : texts[0]));
+  const std::string root_url(input::get_root_url(url));
+  const bool is_bucket =
+      is_s3_url(root_url) && root_url.find('/', kS3Scheme.size()) == std::string::npos;
+  return root_url + (is_bucket ? '/' : '-') + key;
+}
+
+Result<dataset::Changes> make_gap_changes(const SyncOptions& options,
+                                          const proto::DatasetSnapshot& snapshot,
+                                          const Series& series) {
+  const int64_t interval_ms = std::max(snapshot.settings().expected_interval_ms(), kDayMs);
+  // A command that has found no files may have had the wrong date.
+  std::span<const SeriesMember> members = series.members;
+  while (!members.empty() && members.back().partition->outputs().empty()) {
+    members = members.first(members.size() - 1);
+  }
+  dataset::Changes changes;
+  const SeriesMember* previous = nullptr;
+  for (const SeriesMember& member : members) {
+    if (!dataset::is_date_key(member.key) || member.partition->precedes_start()) continue;
+    const SeriesMember* const first = std::exchange(previous, &member);
+    if (first == nullptr || member.partition->is_expired()) continue;
+    const int64_t day_count = count_days_between(first->key, member.key);
+    if (day_count > kMaxGapDayCount) continue;
+    for (int64_t offset = 0; (day_count - offset) * kDayMs > interval_ms;) {
+      offset += interval_ms / kDayMs;
+      RS_RETURN_IF_ERROR(add_gap(options, snapshot, series,
+                                 absl::FormatCivilTime(parse_day(first->key) + offset), changes));
+    }
+  }
+  return changes;
+}
+
+}  // namespace rangesort::sync
