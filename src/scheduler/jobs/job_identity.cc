@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "input/file_names.h"
 #include "partition/identity_hash.h"
@@ -53,10 +54,11 @@ bool has_fewer_checksums(Job job, Request requested) {
          });
 }
 
+// The limit counts for a finished job too: an old manifest does not mark inherited omissions.
 bool has_more_bad_files(Job job, Request requested) {
-  const uint64_t count = is_finished(job) ? job.provenance().bad_files().size()
-                                          : job.request().input_options().max_bad_file_count();
-  return count > requested.input_options().max_bad_file_count();
+  const uint32_t max_count = requested.input_options().max_bad_file_count();
+  return job.request().input_options().max_bad_file_count() > max_count &&
+         (!is_finished(job) || std::cmp_greater(job.provenance().bad_files_size(), max_count));
 }
 
 bool has_more_bad_records(Job job, Request requested) {
