@@ -294,3 +294,18 @@ def test_command_that_would_change_the_columns_of_unchanged_files_keeps_the_work
     assert "a.csv: has another format or other columns" in refusal.report["error"]["message"]
     report = scenario.run_command((*TEXT_OPTIONS, "--exclude", "a.csv"), "output").report
     assert (report["job_id"], report["record_count"], report["maps"]["attempts"]) == (job_id, 40, 1)
+
+
+def test_attached_command_only_raises_the_priority(cluster, storage):
+    cluster.start_coordinator()
+    storage.write_file("input/b.csv", make_csv("b"))
+
+    def submit_job(output_path, priority):
+        return cluster.run_client("submit", "--detach", "--input", storage.get_url("input"),
+                                  "--output", storage.get_url(output_path), *TEXT_OPTIONS,
+                                  "--priority", priority)["job_id"]
+    other_id = submit_job("other", 1)
+    for priority, expected_state in [(0, "running"), (2, "queued"), (-1, "queued")]:
+        submit_job("output", priority)
+        cluster.sync_state_log()
+        assert cluster.get_status(other_id)["state"] == expected_state

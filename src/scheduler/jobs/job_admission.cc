@@ -563,12 +563,18 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
       request.has_expected_record_count() && !job.request().has_expected_record_count();
   const bool sets_run_storage = !request.run_storage_url().empty() &&
                                 request.run_storage_url() != job.request().run_storage_url();
-  if (deadline_unix_ms != job.deadline_unix_ms() ||
-      request.priority() != job.request().priority() || adds_count || sets_run_storage) {
+  // The command that has made the job urgent may still be waiting for it.
+  const int32_t priority = std::max(request.priority(), job.request().priority());
+  if (priority != request.priority()) {
+    submission.notices.push_back(
+        fmt::format("job_id={} keeps its higher priority={}", job.job_id(), priority));
+  }
+  if (deadline_unix_ms != job.deadline_unix_ms() || priority != job.request().priority() ||
+      adds_count || sets_run_storage) {
     proto::JobRequest updated = job.request();
     if (sets_run_storage) updated.set_run_storage_url(request.run_storage_url());
     if (adds_count) updated.set_expected_record_count(request.expected_record_count());
-    updated.set_priority(request.priority());
+    updated.set_priority(priority);
     replace_request(context_, job, std::move(updated), deadline_unix_ms, /*discards_plan=*/false);
   }
   if (is_stopped) dispatcher_.queue_job(job);
