@@ -94,8 +94,11 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
     if (!lacks_cancellation(job, hello.cancellations())) continue;
     end_job(job, proto::FAILED, make_restore_error("was"));
   }
-  if (Worker* previous = cluster_.workers.find_by_id(hello.worker_id());
-      previous != nullptr && previous->is_connected()) {
+  Worker* previous = cluster_.workers.find_by_id(hello.worker_id());
+  // While it was silent, it may have uploaded runs whose reports were lost, and then deleted them.
+  const Instant silence_start_time =
+      context_.get_now() - (previous ? cluster_.health.get_silence(previous->index) : Duration());
+  if (previous != nullptr && previous->is_connected()) {
     context_.add_effect(CloseSession{previous->session_id});
     remove_worker(*previous, "it opened a new session");
   }
@@ -109,7 +112,10 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
                       fmt::format("{} address={}", worker.format_identity(), hello.address()),
                       is_routine);
   for (const proto::JobRecord& job : context_.get_state().jobs()) {
-    if (worker.run_set_ids.contains(job.run_set_id())) registry_.repeat_run_storage_cleanup(&job);
+    if (worker.run_set_ids.contains(job.run_set_id()) ||
+        convert_to_instant(job.end_unix_ms()) > silence_start_time) {
+      registry_.repeat_run_storage_cleanup(&job);
+    }
   }
   registry_.send_released_run_sets(worker);
   registry_.send_cancellations(worker);
