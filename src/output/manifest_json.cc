@@ -221,11 +221,20 @@ bool has_converted_fields(const Manifest& manifest) {
          (columns.ok() && std::ranges::any_of(*columns, &sort::KeyField::is_converted));
 }
 
+// The cleanup of a release before 2.0 deletes each file in a staging directory that it does not
+// know, unless it cannot read the manifest.
+bool has_staged_source_column(const Manifest& manifest) {
+  return std::ranges::any_of(manifest.ranges, [](const ManifestRange& range) {
+    return range.sources.path.find('/') != std::string::npos;
+  });
+}
+
 uint32_t get_format_version(const Manifest& manifest) {
   if (manifest.dropped || has_converted_fields(manifest)) return kExtendedManifestFormatVersion;
   if (manifest.compression == proto::COMPRESSION_COLUMNS) return kColumnsManifestFormatVersion;
   if (manifest.text) return kTextManifestFormatVersion;
-  if (manifest.dataset && manifest.dataset->supersedes_outputs) {
+  if (manifest.dataset &&
+      (manifest.dataset->supersedes_outputs || has_staged_source_column(manifest))) {
     return kSupersedingManifestFormatVersion;
   }
   return manifest.is_compressed() ? kCompressedManifestFormatVersion : kRawManifestFormatVersion;

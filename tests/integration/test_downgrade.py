@@ -1,8 +1,9 @@
-"""The manual's downgrade procedure, against the cleanup rule of release 1.0."""
+"""The manual's downgrade procedure, against the cleanup of earlier releases."""
 
 import contextlib
 import json
 import re
+import subprocess
 from pathlib import Path
 
 import boto3
@@ -11,9 +12,11 @@ import pytest
 
 from support.checker import check_output
 from support.credential_service import issue_credentials
+from support.datasets import KEY, Dataset
 from support.gated_job import run_to_full_output
 from support.process import wait_until
 from support.records import create_job, make_records
+from support.releases import get_release_program
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs/installation.md"
 
@@ -63,3 +66,28 @@ def test_cancellation_leaves_no_key_for_an_older_release(cluster, storage):
     assert f"output/_data/{gated.job_id}/.unfinished" in storage.list_files("output")
     cluster.run_client("cancel", gated.job_id)
     wait_until(lambda: not storage.list_files("output"), "the unpublished files are deleted")
+
+
+@pytest.mark.parametrize("version", ["1.0", "1.3"])
+def test_repeated_command_of_an_older_release_keeps_the_source_columns(cluster, storage, version):
+    dataset = Dataset(cluster)
+    parts = [dataset.deliver_file(f"night/{name}.dat") for name in "abc"]
+    dataset.run_sync()
+    dataset.withdraw_file("night/c.dat")
+    keys = storage.list_files("sorted")
+    assert any(key.endswith(".sources") for key in keys)
+    result = subprocess.run(
+        [get_release_program(version), "sort", "--input", dataset.get_file_url("night"), "--output",
+         f"{dataset.url}/night", "--key", KEY, "--stable", "--workers", "1"],
+        cwd=cluster.directory, env=cluster.environment, capture_output=True, text=True)
+    assert storage.list_files("sorted") == keys
+    assert result.returncode != 0 and "format_version" in result.stderr, result.stderr
+    dataset.check_records(parts[:2])
+
+
+def test_policy_of_the_manual_protects_source_columns(cluster, storage, minio_server):
+    """Release 2.0 wrote them with a manifest that older releases accept."""
+    storage.write_file("output/_data/job/part-00000.dat.sources", b"column")
+    client = create_client_with_manual_policy(minio_server, storage.bucket)
+    with pytest.raises(botocore.exceptions.ClientError, match="AccessDenied"):
+        client.delete_object(Bucket=storage.bucket, Key="output/_data/job/part-00000.dat.sources")

@@ -42,8 +42,10 @@ def check_output(job, is_cleaned_up=True):
     manifest = read_manifest(job)
     expected_records = sort_records(job.records, job.key)
     record_counts = [entry["record_count"] for entry in manifest["ranges"]]
+    has_s3_column = job.storage.get_url("").startswith("s3:") and any(
+        "sources" in entry for entry in manifest["ranges"])
     assert manifest["format_version"] == (
-        5 if job.has_column_frames else 2 if job.is_compressed else 1)
+        5 if job.has_column_frames else 3 if has_s3_column else 2 if job.is_compressed else 1)
     assert manifest["record_size"] == job.records.shape[1]
     assert manifest["record_count"] == sum(record_counts) == len(expected_records)
     boundaries = np.cumsum([0, *record_counts])
