@@ -22,6 +22,18 @@ if [[ $# == 0 || " $*" == *" -"* || -z $directory || -z $coordinators ||
   echo "$usage" >&2
   exit 2
 fi
+
+# MinIO divides the hosts into equal erasure sets of at most 16. It answers 404 for an object that
+# is online on fewer than half of a set's drives, so a write may miss at most a quarter of the set.
+# The parity enforces that, except that a write always needs a majority. See journal/minio-parity.md.
+for ((set_size = 16; $# % set_size != 0; set_size--)); do :; done
+if ((set_size == 3 || (set_size == 1 && $# > 1))); then
+  echo "host_count=$# gives erasure sets of set_size=$set_size, in which MinIO can lose confirmed" \
+    "objects: name 1, 2, or a multiple of a number from 4 to 16 hosts" >&2
+  exit 2
+fi
+parity=$((set_size <= 4 ? set_size / 2 : set_size / 4))
+
 mkdir -p "$directory"
 certificates=$(realpath "$directory")/certificates
 
@@ -120,10 +132,12 @@ create_bucket() {
 endpoints=()
 for host; do endpoints+=("$scheme://$host:9000$(realpath "$directory")/store"); done
 # MINIO_CI_CD permits a directory on the root file system. --no-compat omits an MD5 of each upload.
+# Without `capacity`, MinIO raises the parity during an outage, and accepts writes on any majority.
 # MINIO_CONN_USER_TIMEOUT=3s in the caller's environment shortens the store's stall after the loss of
 # a host from 30 s to 10 s. It is not set here: a brief partition then costs the read quorum, without
 # which MinIO before October 2025 ignores If-None-Match. See journal/fault-costs.md.
 MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_CI_CD=on \
+  MINIO_STORAGE_CLASS_STANDARD=EC:$parity MINIO_STORAGE_CLASS_OPTIMIZE=capacity \
   MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
   start_service store minio --no-compat server --address :9000 --certs-dir "$certificates" \
   "${endpoints[@]}"

@@ -271,6 +271,7 @@ Status Log::visit_entries(const EntryVisitor& visit_entry) const {
 Result<std::string> Log::read_entry_file(uint64_t version) const {
   Result<std::string> content = read_metadata_file(get_entry_url(root_url_, version));
   if (!absl::IsNotFound(content.status())) return content;
+  RS_RETURN_IF_ERROR(storage_->check_not_hidden(get_entry_url(root_url_, version)));
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> versions,
                       list_versions(*storage_, get_metadata_url(root_url_, "log/0"), kEntrySuffix));
   if (versions.empty() && snapshot_.has_settings()) {
@@ -418,6 +419,7 @@ Result<bool> has_log(const std::string& root_url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(root_url));
   const Status status = storage->get_file_info(get_entry_url(root_url, 0)).status();
   RS_RETURN_IF_ERROR(storage::ignore_not_found(status));
+  if (!status.ok()) RS_RETURN_IF_ERROR(storage->check_not_hidden(get_entry_url(root_url, 0)));
   return status.ok();
 }
 

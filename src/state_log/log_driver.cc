@@ -264,7 +264,10 @@ Status LogDriver::write_records(std::vector<proto::LogRecord> records) {
 
 Status LogDriver::retry_write(const std::function<Status()>& write) {
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
-    Status status = measure_write(write);
+    // A store hides a segment only after two outages, which take longer.
+    const bool was_silent = get_steady_time() - last_write_start_time_ > kLateWriteThreshold;
+    Status status = was_silent ? log_.check_successor_not_hidden() : Status();
+    if (status.ok()) status = measure_write(write);
     if (status.ok() || is_fenced(status) || is_fatal(status)) return status;
     log_warning("state log append failed, retrying: {}", get_message(status));
     report_error(status);
@@ -275,8 +278,9 @@ Status LogDriver::retry_write(const std::function<Status()>& write) {
 Status LogDriver::measure_write(const std::function<Status()>& write) {
   const SteadyTime start_time = get_steady_time();
   Status status = write();
-  if (status.ok())
-    last_write_durations_ = {last_write_durations_[1], get_steady_time() - start_time};
+  if (!status.ok()) return status;
+  last_write_durations_ = {last_write_durations_[1], get_steady_time() - start_time};
+  last_write_start_time_ = start_time;
   return status;
 }
 

@@ -103,7 +103,8 @@ class LogDriver {
 
   StateLog log_;                                                // Used only by the driver's thread.
   std::array<SteadyTime::duration, 2> last_write_durations_{};  // Likewise.
-  FencedWrite fenced_write_;                                    // Likewise.
+  SteadyTime last_write_start_time_;  // Of the last successful one. Likewise.
+  FencedWrite fenced_write_;          // Likewise.
   const LogDriverOptions options_;
   BackgroundThreads& threads_;
   const std::function<void()> on_progress_;

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/s3_url.h"
 #include "base/sizes.h"
 #include "proto/job_history.h"
 #include "proto/persistent_state.h"
@@ -190,6 +191,11 @@ Status StateLog::append_records(std::vector<proto::LogRecord> records) {
   return write_queued_records();
 }
 
+Status StateLog::check_successor_not_hidden() {
+  return storage_->check_not_hidden(
+      get_file_url(directory_url_, head_.number() + 1, kSegmentSuffix));
+}
+
 Status StateLog::raise_epoch(const std::string& epoch_id, uint64_t minimum_epoch) {
   RS_RETURN_IF_ERROR(check_leadership());
   RS_RETURN_IF_ERROR(write_queued_records());
@@ -255,6 +261,13 @@ Status StateLog::replay_log(bool verify_head) {
     RS_ASSIGN_OR_RETURN(listing, list_log());
     if (attempt_count > 0 && listing.snapshot_number == old_snapshot_number) {
       if (absl::IsDataLoss(status)) return status;
+      // The listing or a later segment vouches for the file, and a store may lack only its drives.
+      if (is_s3_url(directory_url_)) {
+        return storage::make_storage_error(
+            StatusCode::kUnavailable, get_attached_path(status),
+            "the store answers 404 for a file of the state log: bring back all its hosts; if none "
+            "is down, the state is corrupt");
+      }
       return storage::make_storage_error(StatusCode::kDataLoss, get_attached_path(status),
                                          "corrupt state log: the file is missing");
     }

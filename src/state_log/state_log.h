@@ -85,6 +85,10 @@ class StateLog {
   //               them first, so do not pass them again: call it later with new records or none.
   Status append_records(std::vector<proto::LogRecord> records);
 
+  // For a leader that has not appended for long: returns kUnavailable if a successor's segment is
+  // listed but reported as absent, so that the next append would replace it.
+  Status check_successor_not_hidden();
+
   // For the leader: appends an epoch of at least `minimum_epoch` at the next segment number, after
   // any unconfirmed records. Results are as for append_records; repeat it on an unknown outcome.
   Status raise_epoch(const std::string& epoch_id, uint64_t minimum_epoch);

@@ -141,6 +141,14 @@ S3Request inherit_options(S3Request check, const S3Request& request) {
   return check;
 }
 
+// A reverse proxy may replace the Server header. MinIO's host id is a SHA-256 in hexadecimal, and
+// that of Amazon S3 is base64.
+bool is_minio_reply(const HttpClientResponse& reply) {
+  const std::string host_id = reply.get_header("x-amz-id-2");
+  return reply.get_header("server").starts_with("MinIO") ||
+         (host_id.size() == 64 && host_id.find_first_not_of("0123456789abcdef") == host_id.npos);
+}
+
 // Quotes no other element: some repeat the request's credentials.
 std::string describe_reply(const S3Response& response, const std::string& configured_region) {
   std::string text = fmt::format("http_status={}", response.http.status_code);
@@ -270,6 +278,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
                                 request.requires_absence ? kMaxStallTimeout : timeout);
   if (!reply.ok()) return make_request_error(reply.status().code(), get_message(reply.status()));
   has_received_reply_ = true;
+  if (!is_minio_ && is_minio_reply(*reply)) is_minio_ = true;
 
   S3Response response{.http = *std::move(reply)};
   if (response.http.is_success()) pacer_.record_success();

@@ -85,6 +85,9 @@ class S3Client {
   bool needs_equal_parts() const { return needs_equal_parts_; }
   void require_equal_parts() { needs_equal_parts_ = true; }
 
+  // Whether a reply has come from MinIO.
+  bool is_minio() const { return is_minio_; }
+
  private:
   Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
   // Returns kUnavailable if a reply without Content-Length has only a part of the object or range.
@@ -101,6 +104,7 @@ class S3Client {
   RequestPacer pacer_;
   UploadTimeout upload_timeout_;
   std::atomic<bool> has_received_reply_ = false;
+  std::atomic<bool> is_minio_ = false;
   std::atomic<bool> needs_equal_parts_;
 };
 

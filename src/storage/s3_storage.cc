@@ -94,14 +94,6 @@ Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const st
   return keys;
 }
 
-// A reverse proxy may replace the Server header. MinIO's host id is a SHA-256 in hexadecimal, and
-// that of Amazon S3 is base64.
-bool is_minio_reply(const HttpClientResponse& reply) {
-  const std::string host_id = reply.get_header("x-amz-id-2");
-  return reply.get_header("server").starts_with("MinIO") ||
-         (host_id.size() == 64 && host_id.find_first_not_of("0123456789abcdef") == host_id.npos);
-}
-
 }  // namespace
 
 S3Storage::S3Storage(std::unique_ptr<S3Client> client)
@@ -170,7 +162,7 @@ Result<bool> S3Storage::has_hiding_versions(const std::string& url) {
     return response.status();
   }
   // The policy may deny the request, and other stores may lack it.
-  return response.ok() && is_minio_reply(response->http) &&
+  return response.ok() && client_->is_minio() &&
          response->http.body.find("<Status>") != std::string::npos;
 }
 
@@ -222,6 +214,21 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
                          response->http.get_header("x-amz-storage-class"));
 }
 
+Status S3Storage::check_not_hidden(const std::string& url) {
+  if (!client_->is_minio()) return {};
+  bool is_listed = false;
+  const Status status = list_keys({.url_prefix = url, .is_optional = true}, [&](FileInfo key) {
+    is_listed = key.url == url;  // It precedes all other keys with this prefix.
+    return false;
+  });
+  if (!is_listed) return keep_outage(status);  // A policy may deny the listing.
+  const Status current = get_file_info(url).status();
+  if (!absl::IsNotFound(current)) return keep_outage(current);
+  return make_storage_error(StatusCode::kUnavailable, url,
+                            "the store lists this object but answers 404 for it: too few of its "
+                            "drives are online");
+}
+
 Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
                              const FillCallback& /*on_filled*/) {
   RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
@@ -252,6 +259,7 @@ Status S3Storage::get_range(const FileInfo& file, uint64_t offset, std::span<std
   const bool is_pinned = !file.version.empty();
   if (is_pinned) request.http.headers["if-match"] = '"' + file.version + '"';
   const Result<S3Response> response = client_->send_request(std::move(request));
+  if (absl::IsNotFound(response.status())) RS_RETURN_IF_ERROR(check_not_hidden(file.url));
   if (!response.ok() && !absl::IsFailedPrecondition(response.status())) return response.status();
   // The reply is checked too, because some stores ignore If-Match or Range.
   if (!response.ok() ||

@@ -19,6 +19,7 @@ class S3Storage final : public ObjectStorage {
   Result<bool> has_hiding_versions(const std::string& url) override;
   Result<std::vector<std::string>> list_deleted_keys(const KeyQuery& query) override;
   Result<FileInfo> get_file_info(const std::string& url) override;
+  Status check_not_hidden(const std::string& url) override;
   Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
                     const FillCallback& on_filled) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;

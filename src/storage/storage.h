@@ -57,6 +57,11 @@ class Storage {
   // Returns kNotFound if `url` is absent or is a directory.
   virtual Result<FileInfo> get_file_info(const std::string& url) = 0;
 
+  // Returns kUnavailable if the storage lists `url` but reports it as absent, as a distributed
+  // MinIO does while too few of an object's drives are online. Costs a listing there. Call it
+  // before taking the absence of a file that may have been confirmed for a fact.
+  virtual Status check_not_hidden(const std::string& /*url*/) { return {}; }
+
   // Fills `buffer` from `offset`. Returns kFailedPrecondition unless the file still has the size
   // and version in `file`, whatever its inode number. An empty version matches any.
   // Only a back end that loses nothing by small reads calls `on_filled`.

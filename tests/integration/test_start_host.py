@@ -114,3 +114,16 @@ def test_workers_that_exit_at_once_fail_the_script(cluster, minio_server, capfd)
                                                   executor.submit(start_host, 1)]]
     assert [error and error.returncode for error in errors] == [1, 1]
     assert capfd.readouterr().err.count("below the minimum") == 2
+
+
+@pytest.mark.parametrize("host_count", [3, 17, 51])
+def test_host_count_without_a_safe_parity_is_refused(cluster, host_count):
+    directory = cluster.directory / "host"
+    result = subprocess.run(
+        [*cluster.enter_context(Namespace("net")).prefix, REPOSITORY / "deploy/start_host.sh",
+         "--directory", directory, "--coordinators", "none",
+         *(f"192.0.2.{index + 1}" for index in range(host_count))],
+        env={**cluster.environment, "AWS_ACCESS_KEY_ID": "freight", "AWS_SECRET_ACCESS_KEY": "x"},
+        capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 2 and "can lose confirmed objects" in result.stderr
+    assert not directory.exists()
