@@ -26,3 +26,4 @@ One member of the state and one of the request. A client that was paused while 1
 
 - `tests/reproductions/core-leads/bug_637_waiting_client_resubmits_cancelled_job.py`
 - `JobsLeaveInTheOrderOfTheirEndAndACancelledOneLeavesItsSubmitTime` in `src/proto/job_history_test.cc`
+- `test_paused_client_does_not_submit_a_cancelled_job_that_has_left_the_history` in `tests/faults/test_command_identity.py`

@@ -2,6 +2,7 @@
 
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -260,3 +261,25 @@ def test_detached_command_succeeds_only_if_the_decided_commit_has_its_input(clus
         (1, "") if change == "deleted_file" else (0, f"{job_id}\n")), result.stderr
     cluster.wait_for_job(job_id)
     check_output(job)
+
+
+def test_paused_client_does_not_submit_a_cancelled_job_that_has_left_the_history(cluster):
+    coordinator = cluster.start_coordinator()
+    job = create_job(cluster.storage, make_records(10))
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
+    client.wait_for_log("no worker is available")
+    client.pause()
+    coordinator.restart()  # No reply to the client's last request can show the cancellation.
+    [status] = cluster.run_client("status")["jobs"]
+    cluster.run_client("cancel", status["job_id"])
+
+    def add_ended_job(index):
+        cluster.run_client("cancel", cluster.submit_job(job.replace(output=f"other-{index}")))
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(add_ended_job, range(1001)))
+    cluster.run_client("status", status["job_id"], expected_status=2)
+    cluster.start(1)
+    client.resume()
+    assert client.wait_for_exit() == 1
+    assert "has left the coordinator's history" in client.read_log()
+    check_no_output(job)
