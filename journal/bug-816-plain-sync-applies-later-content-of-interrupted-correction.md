@@ -20,7 +20,7 @@ Any command took over the retractions of an open transaction, which names the ol
 
 ## Fix
 
-Records leave only by a command's own declaration. Any other command waits for the running job, or aborts the transaction. See [the decision](dataset-declarations.md).
+Records leave only by a command's own declaration. Any other command waits for the running job, or aborts the transaction. That alone left the interrupted job, which resumes with the local processes and reads the file again. So a transaction also has the checksums of the corrections that its command has read, and its claim takes no other. See [the decision](dataset-declarations.md).
 
 ## Cost
 

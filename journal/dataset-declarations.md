@@ -19,7 +19,7 @@ A `dataset sync` without `--partition` may be the correction of a mistyped `--in
 
 ## An unfinished correction
 
-Any sync finished an open correction or withdrawal. It thereby applied later content of the file, and a correction that had just been cancelled. Recording the approved content would have fixed only the first. Now records leave only by a command's own declaration: another command waits for a running job, and otherwise aborts the transaction. The cost is the work of a failed correction, if a plain sync comes before its repeat.
+Any sync finished an open correction or withdrawal. It thereby applied later content of the file, and a correction that had just been cancelled. A transaction now has the approved content, which its job needs because it can outlive the command. That does not stop the repeat of a cancelled correction, so records leave only by a command's own declaration: another command waits for a running job, and otherwise aborts the transaction. The cost is the work of a failed correction, if a plain sync comes before its repeat.
 
 ## New members in a log of format 1
 

@@ -99,6 +99,10 @@ class ClaimBuilder {
     const bool takes_new_content = accepts_new_content(view_.partition, transaction_);
     for (size_t index = 0; index < files_.size(); ++index) {
       lookup_.files[index].is_sortable = takes_new_content && index < pinned_count_;
+      lookup_.files[index].is_approved =
+          transaction_.approved_checksums().empty() ||
+          std::ranges::binary_search(transaction_.approved_checksums(),
+                                     files_[index].digest().checksum());
     }
     verdicts_ = classify_files(
         lookup_.files,

@@ -81,7 +81,8 @@ Verdict classify_change(const FileFacts& facts, const SourceSet& copied_sources,
                                                copied_sources.contains(&previous)));
   if (is_verdict_binding(facts)) return repeat_entry(facts);
   const bool needs_no_retraction = facts.is_admitted && (pending.is_held || is_retracted);
-  if (!needs_no_retraction && (!options.replaces_changed_files || pending.is_held)) return pending;
+  const bool is_replacement = options.replaces_changed_files && facts.is_approved;
+  if (!needs_no_retraction && (!is_replacement || pending.is_held)) return pending;
   if (options.is_expired) return make_pending(PendingFile::EXPIRED);
   if (previous.state == State::kClaimed) return make_pending(PendingFile::CLAIMED, &previous);
   if (needs_no_retraction || is_retracted) return {};

@@ -44,6 +44,7 @@ struct FileFacts {
   bool allows_overlap = false;              // A pattern of --allow-overlap matches it.
   // The command has its absolute URL in --allow-overlap, which admits it whatever its verdict.
   bool is_admitted = false;
+  bool is_approved = true;    // If it is a change, the command has seen this content.
   bool is_orphaned = false;   // No source accounts for it, but its content may not be new.
   bool is_sortable = true;    // Otherwise new content stays pending, as late.
   bool is_moved = false;      // A declared move has left it behind, so it holds no source.

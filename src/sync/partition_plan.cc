@@ -44,6 +44,8 @@ struct Outcome {
   std::vector<PendingFile> pending_files;
   std::vector<std::string> unsorted_urls;
   std::vector<proto::Retraction> replacements;
+  std::set<uint64_t>
+      changed_checksums;  // Of those among unsorted_urls that have had other content.
   std::vector<proto::MovedSource> moved_sources;
   std::map<std::string, std::string> renamed_urls;
   bool has_absent_sources = false;
@@ -328,6 +330,9 @@ class PartitionPlanner {
       } else if (verdict.retracts_previous || verdict.earlier_index ||
                  (verdict.is_sorted() && !provenance::has_no_records(file))) {
         outcome_.unsorted_urls.push_back(file.url());
+        if (lookup.files[index].previous != nullptr) {
+          outcome_.changed_checksums.insert(file.digest().checksum());
+        }
         if (verdict.source == nullptr) continue;
         proto::MovedSource& moved = outcome_.moved_sources.emplace_back();
         moved.set_url(file.url());
@@ -498,7 +503,11 @@ class PartitionPlanner {
         transaction.add_original_input_urls(url);
       }
     }
-    if (target_.replaces_changed_files) transaction.set_replaces_changed_files(true);
+    if (target_.replaces_changed_files && !outcome_.changed_checksums.empty()) {
+      transaction.set_replaces_changed_files(true);
+      transaction.mutable_approved_checksums()->Add(outcome_.changed_checksums.begin(),
+                                                    outcome_.changed_checksums.end());
+    }
     set_job_request(transaction.output_path());
     if (dataset::accepts_new_content(partition_, transaction)) {
       for (const proto::InputFile& file : listing_.input.files) {

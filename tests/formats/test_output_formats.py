@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 from pathlib import Path
 
 import jsonschema
@@ -125,3 +126,17 @@ def test_text_dataset_is_read_and_takes_corrections(cluster, sample):
     sample.deliver_file("csv-scans/day-1/b.csv", "b-corrected")
     sample.sync_csv_dataset(*FORGET_MOUNT, "--changed-files", "replace")
     check_files("a-corrected", "b-corrected")
+
+
+@pytest.mark.parametrize("point", ["create.link", "create.done"])
+@pytest.mark.parametrize("occurrence", range(1, 9))
+def test_first_sync_sorts_nothing_twice_after_a_kill_at_any_write(cluster, sample, point,
+                                                                  occurrence):
+    cluster.start(1)
+    sample.deliver_file("scans/day-2/late.dat", "2late")
+    sample.sync_fixed_dataset(*FORGET_MOUNT, expected_status=-signal.SIGKILL,
+                              environment={"RANGESORT_FAULTS": f"{point}=kill@{occurrence}"})
+    sample.sync_fixed_dataset(*FORGET_MOUNT, expected_status=4)
+    names = TAGGED_FILES["last"]
+    assert sample.read_output("sorted") == sort_files([*names[:5], "2late", *names[5:]])
+    assert sample.read_output("sorted", "--as-of", "last") == sort_files(names)
