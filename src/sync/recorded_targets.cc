@@ -26,7 +26,8 @@ proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
                                       const proto::Partition& partition) {
   proto::JobRequest request;
   for (const proto::Partition* const other : dataset::list_ordered_partitions(snapshot)) {
-    if (other->series() == partition.series() && other->request().record_size() != 0) {
+    if (other->series() == partition.series() && other->request().record_size() != 0 &&
+        (request.record_size() == 0 || !other->outputs().empty())) {
       request = other->request();
     }
   }
@@ -67,6 +68,8 @@ Status add_declarations(const SyncOptions& options, PartitionTarget& target) {
   }
   if (job.max_bad_file_count > 0) input.set_max_bad_file_count(job.max_bad_file_count);
   if (job.requires_checksums) input.set_requires_checksums(true);
+  // The plan adds the recorded count, unless this command changes it.
+  request.clear_expected_record_count();
   if (job.expected_record_count) request.set_expected_record_count(*job.expected_record_count);
   request.set_allow_empty(job.allow_empty);
   request.set_priority(job.priority);

@@ -34,11 +34,18 @@ def test_expected_count_holds_until_the_first_commit(nights, extension):
 
 
 @pytest.mark.parametrize("options", [("--expect-records", 500), ("--allow-empty",)])
-def test_command_that_names_the_partition_changes_its_count(nights, options):
+@pytest.mark.parametrize("has_input", [True, False])
+def test_command_that_names_the_partition_changes_its_count(nights, options, has_input):
+    def sync_partition(*options, **arguments):
+        command = nights.get_sync_arguments() if has_input else (
+            "dataset", "sync", "--output", nights.url, *nights.get_cluster_options())
+        nights.cluster.run_command(*command, "--partition", DAY, *options, **arguments)
+
     nights.add_files(f"{DAY}/a.dat")
     nights.run_sync(*COUNT, expected_status=2)
     nights.run_sync(expected_status=2)
-    nights.run_sync("--partition", DAY, *options)
+    sync_partition(expected_status=2)
+    sync_partition(*options)
     nights.check_complete()
 
 

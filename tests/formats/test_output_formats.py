@@ -1,4 +1,4 @@
-"""The outputs and datasets of release 2.0 remain usable. Never regenerate a sample: add one."""
+"""Outputs and datasets since release 2.0 remain usable. Never regenerate a sample: add one."""
 
 import json
 import shutil
@@ -19,11 +19,15 @@ from support.week_sample import mount_directory
 SAMPLE_DIRECTORY = Path(__file__).parent / "outputs-2.0"
 # The log has recorded another source for the mount.
 FORGET_MOUNT = ("--forget-mount", MOUNT_POINT)
+# The later one has partition keys, receipts with checksums and checkpoints of the second kind.
+each_dataset_sample = pytest.mark.parametrize("sample", ["outputs-2.0", "datasets-checkpoint-2"],
+                                              indirect=True)
 
 
 @pytest.fixture
-def sample(cluster, tmp_path):
-    directory = shutil.copytree(SAMPLE_DIRECTORY, tmp_path / "sample")
+def sample(cluster, tmp_path, request):
+    name = getattr(request, "param", SAMPLE_DIRECTORY.name)
+    directory = shutil.copytree(SAMPLE_DIRECTORY.with_name(name), tmp_path / "sample")
     mount_directory(cluster, directory)
     return Sample(cluster, directory)
 
@@ -73,10 +77,11 @@ def test_rejected_record_is_kept():
 
 
 @pytest.mark.parametrize("uses_checkpoint", [True, False])
+@each_dataset_sample
 def test_dataset_returns_each_tagged_version(sample, uses_checkpoint):
-    [checkpoint_path] = sample.storage.list_files("sorted/_dataset/checkpoints")
+    assert sample.storage.list_files("sorted/_dataset/checkpoints")
     if not uses_checkpoint:
-        sample.storage.delete_file(checkpoint_path)
+        sample.storage.delete_directory("sorted/_dataset/checkpoints")
     for tag, names in TAGGED_FILES.items():
         assert sample.read_output("sorted", "--as-of", tag) == sort_files(names)
     for change, names in {"insert": ["1late", "1b-corrected"], "delete": ["1b", "1c"]}.items():
@@ -85,6 +90,7 @@ def test_dataset_returns_each_tagged_version(sample, uses_checkpoint):
         assert sorted(content.splitlines()) == sorted(sort_files(names).splitlines())
 
 
+@each_dataset_sample
 def test_checkpoint_replaces_the_earlier_entries(sample):
     sample.storage.write_file(f"sorted/_dataset/log/{CHECKPOINT_VERSION // 2:020}.json", b"damaged")
     assert sample.read_output("sorted") == sort_files(TAGGED_FILES["last"])
@@ -95,6 +101,7 @@ def test_export_is_read_and_verified(cluster, sample):
     cluster.run_command("verify", MOUNT_POINT / "export", "--output-only")
 
 
+@each_dataset_sample
 def test_dataset_knows_its_files_and_takes_corrections(cluster, sample):
     cluster.run_command("verify", MOUNT_POINT / "sorted", "--output-only")
     cluster.start(1)
@@ -115,6 +122,7 @@ def test_dataset_knows_its_files_and_takes_corrections(cluster, sample):
     assert sample.read_output("sorted", "--as-of", "first") == sort_files(TAGGED_FILES["first"])
 
 
+@each_dataset_sample
 def test_text_dataset_is_read_and_takes_corrections(cluster, sample):
     def check_files(*names):
         assert sample.read_output("csv-sorted", "--no-header") == sort_files(names,

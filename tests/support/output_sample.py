@@ -2,6 +2,7 @@
 
 To add the sample of a later release, run this in tests/:
     python3 -m support.output_sample formats/outputs-RELEASE
+With --only-datasets, it leaves out the standalone outputs.
 
 The dataset `sorted` has a checkpoint, source columns, retractions, tags and a moved input.
 """
@@ -149,7 +150,7 @@ def create_fixed_dataset(sample):
     sample.deliver_file("old/day-0/a.dat", "0a")
     sample.run_job_command("submit", "--input", MOUNT_POINT / "old/day-0",
                            "--output", root / "day-0", "--ranges", 1, *FIXED_OPTIONS)
-    sample.run_dataset_command("init")
+    sample.run_dataset_command("init", "--corrections", "retract")
     for name in ("1a", "1b", "1c", "2a", "2b"):
         sample.deliver_file(f"old/day-{name[0]}/{name[1]}.dat", name)
     sync_old_input()
@@ -196,7 +197,8 @@ if __name__ == "__main__":
             mount_directory(sample_cluster, sample_directory)
             sample_cluster.state_url = sample_cluster.directory / "state"
             sample_cluster.start(1)
-            for create in (create_text_outputs, create_deduplicated_outputs, create_number_output,
-                           create_csv_dataset, create_fixed_dataset):
+            output_creators = () if "--only-datasets" in sys.argv else (
+                create_text_outputs, create_deduplicated_outputs, create_number_output)
+            for create in (*output_creators, create_csv_dataset, create_fixed_dataset):
                 create(Sample(sample_cluster, sample_directory))
         shutil.copytree(sample_directory, sys.argv[1])

@@ -34,9 +34,12 @@ def repair_night(dataset):
     for name, run_step in steps.items():
         result = run_step()
         row_count = max(0, dataset.run_command("read", dataset.root).stdout.count(b"\n") - 1)
-        observations.append(f"{name}: exit_status={result.returncode} row_count={row_count}")
         # The repair of a file without a readable record waits for an acknowledgement.
-        if (result.returncode, row_count) == (4 if IS_CONTROL else 0, 300):
+        if (result.returncode, row_count) == (4, 300):
+            dataset.run_dataset_command("acknowledge", "--file", path)
+            result = dataset.run_sync()
+        observations.append(f"{name}: exit_status={result.returncode} row_count={row_count}")
+        if (result.returncode, row_count) == (0, 300):
             return False, observations[-1]
     return True, "; ".join(observations)
 
