@@ -35,6 +35,13 @@ void refuse_candidate(Candidate& candidate, const Status& refusal, bool is_stray
   candidate.is_stray |= is_stray;
 }
 
+Status make_name_error(const Candidate& candidate, const std::string& other_key) {
+  return make_error(StatusCode::kInvalidArgument,
+                    "--output gives this name to {}, but it is the partition of {}; rename that "
+                    "input, or skip it with --exclude",
+                    candidate.key, other_key);
+}
+
 class CandidateFinder {
  public:
   CandidateFinder(const SyncOptions& options, const proto::DatasetSnapshot& snapshot,
@@ -99,7 +106,8 @@ class CandidateFinder {
     if (series_.name_template.get_text().find("{partition}") == std::string::npos &&
         !indexes_by_key_.contains(key)) {
       const std::string name = series_.name_template.format_path(key).value_or("");
-      key = match_partition_name(options_, name).value_or(key);
+      const std::string date = match_partition_name(options_, name).value_or(key);
+      if (series_.name_template.format_path(date).ok()) key = date;
     }
     const auto own = indexes_by_key_.find(key);
     if (own != indexes_by_key_.end()) {
@@ -226,9 +234,16 @@ class CandidateFinder {
     return {};
   }
 
+  // An --output without {year} gives two years the same names.
   Status name_candidates() {
-    for (Candidate& candidate : candidates_)
+    std::map<std::string, std::string> keys_by_name;
+    for (Candidate& candidate : candidates_) {
       RS_RETURN_IF_ERROR(name_candidate(options_, snapshot_, series_, candidate));
+      const std::string& key =
+          keys_by_name.try_emplace(candidate.target.name, candidate.key).first->second;
+      if (key == candidate.key || candidate.partition != nullptr) continue;
+      refuse_candidate(candidate, make_name_error(candidate, key), /*is_stray=*/true);
+    }
     return {};
   }
 
@@ -313,13 +328,8 @@ Status name_candidate(const SyncOptions& options, const proto::DatasetSnapshot& 
   }
   if (candidate.member == nullptr && candidate.partition != nullptr &&
       !candidate.partition->key().empty()) {
-    refuse_candidate(
-        candidate,
-        make_error(StatusCode::kInvalidArgument,
-                   "that name belongs to the series of output={}; rename the input, "
-                   "or skip it with --exclude",
-                   storage::join_url(options.root_url, candidate.partition->name_template())),
-        /*is_stray=*/true);
+    refuse_candidate(candidate, make_name_error(candidate, candidate.partition->key()),
+                     /*is_stray=*/true);
   }
   const bool is_night = options.night && candidate.key == get_night_key(options);
   target.rebuilds_deleted_outputs = is_night || matches_any(options.rebuilt_partitions, candidate);

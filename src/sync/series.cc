@@ -164,6 +164,13 @@ class SeriesFinder {
     member.key = *key;
     if (is_single_output(options_)) {
       member.is_key_certain = false;
+    } else if (!is_formatted_as(*key, name)) {
+      // The name has only a part of the date.
+      const std::set<std::string> keys = inputs_.list_keys(partition, /*may_have_moved=*/true);
+      const auto found = std::ranges::find_if(
+          keys, [&](const std::string& other) { return is_formatted_as(other, name); });
+      member.is_key_certain = found != keys.end();
+      if (member.is_key_certain) member.key = *found;
     } else if (!is_date_key(*key) &&
                !inputs_.list_keys(partition, /*may_have_moved=*/false).contains(*key)) {
       // {partition} also matches audit-DATE, whose input shows that its key is only the date.

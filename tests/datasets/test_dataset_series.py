@@ -71,6 +71,14 @@ def test_new_partition_is_padded_as_its_series(dataset):
     dataset.check_records(parts)
 
 
+def test_name_without_the_year_belongs_to_one_date(dataset):
+    parts = [dataset.deliver_file(f"{day}/a.dat") for day in ("2026-03-01", FIRST)]
+    for _ in range(2):
+        result = run_templates(dataset, ["{date}"], "sorted/{month}/{day}", expected_status=2)
+        assert f"gives this name to {FIRST}" in result.stderr
+    dataset.check_records(parts[:1])
+
+
 def test_partitions_are_listed_by_the_value_of_their_keys(dataset):
     for name in ("depot-10", FIRST, "depot-9"):
         dataset.deliver_file(f"{name}/a.dat")

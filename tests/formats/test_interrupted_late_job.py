@@ -71,11 +71,12 @@ def test_next_night_adopts_the_finished_job(cluster):
 
 
 @all_samples
-def test_command_during_the_job_is_refused_and_its_repeat_adopts_the_output(cluster):
+def test_command_during_the_job_has_no_outcome_and_its_repeat_adopts_the_output(cluster):
     dataset = Dataset(cluster)
     gate = cluster.create_gate()
     job_id = start_coordinator(cluster, gate.make_rule("publish.start"))
-    assert job_id in run_nightly(dataset, DAYS[0], expected_status=2).stderr
+    cluster.environment["RANGESORT_NIGHTLY_ATTEMPTS"] = "1"
+    assert job_id in run_nightly(dataset, DAYS[0], expected_status=3).stderr
     assert LATE_PATHS[0] in dataset.check_records(list_sample_records()[:len(SORTED_PATHS)])
     gate.open()
     cluster.start(1)

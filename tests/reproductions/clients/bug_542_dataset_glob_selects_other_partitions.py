@@ -18,7 +18,7 @@ def list_nights(result):
 def check_behaviour(is_control):
     def sync_dataset():
         run_program("dataset", "sync", "--input", "scans/{date}", "--output", "sorted",
-                    "--key", "parcel_id", "--workers", 1)
+                    "--key", "parcel_id", "--workers", 1, "--expected-interval", "8784h")
 
     def write_scans(night, depot):
         rows = "".join(f"{depot}{index:04d},{night}\n" for index in range(100))
