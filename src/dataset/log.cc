@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <optional>
+#include <utility>
 
 #include "base/fault_injection.h"
 #include "base/logging.h"
@@ -26,6 +27,9 @@ namespace {
 // block has a checkpoint.
 constexpr uint64_t kBlockEntryCount = 100;
 constexpr size_t kBlockDigitCount = 2;
+// The checkpoint of a block whose index is an odd multiple of 2^k stays for this many times 2^k
+// blocks.
+constexpr uint64_t kCheckpointsPerStride = 4;
 constexpr std::string_view kEntrySuffix = ".json";
 constexpr std::string_view kCheckpointSuffix = ".checkpoint-2";
 // Release 2.0 writes these, without the members of entries that it does not know. An entry with
@@ -320,6 +324,23 @@ Result<proto::DatasetSnapshot> Log::read_checkpoint(const Checkpoints& checkpoin
     }
   }
   return proto::DatasetSnapshot();
+}
+
+Status Log::delete_old_checkpoints() const {
+  RS_ASSIGN_OR_RETURN(const Checkpoints checkpoints, list_checkpoints());
+  bool has_current_kind = false;
+  for (const auto& [version, suffix] : checkpoints) {
+    // The first one of the current kind ends the legacy ones.
+    const bool is_first = suffix == kCheckpointSuffix && !std::exchange(has_current_kind, true);
+    const uint64_t block_index = version / kBlockEntryCount;
+    const uint64_t stride = block_index & -block_index;
+    if (is_first || block_index == 0 ||
+        block_index + kCheckpointsPerStride * stride >= snapshot_.version() / kBlockEntryCount) {
+      continue;
+    }
+    RS_RETURN_IF_ERROR(storage_->delete_file(get_checkpoint_url(root_url_, version, suffix)));
+  }
+  return {};
 }
 
 Status Log::write_checkpoint() {

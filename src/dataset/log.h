@@ -54,6 +54,9 @@ class Log {
   // Returns kInvalidArgument if `version` is after that of get_snapshot.
   Result<proto::DatasetSnapshot> read_snapshot(uint64_t version) const;
 
+  // Leaves a logarithmic number of checkpoints, which are sparser the older they are.
+  Status delete_old_checkpoints() const;
+
   // Visits all entries up to get_snapshot, in order.
   Status visit_entries(const EntryVisitor& visit_entry) const;
 

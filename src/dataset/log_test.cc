@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include <set>
 #include <thread>
 
 #include "dataset/entry_format.h"
@@ -178,6 +179,17 @@ TEST_F(LogTest, ReceiptShowsThatTheNewestEntryWasReplaced) {
   fs::copy_file(get_metadata_url(other_root, fmt::format("log/{:020}.json", 1)), get_entry_path(1),
                 fs::copy_options::overwrite_existing);
   expect_open_error(StatusCode::kDataLoss, "1.json: it has replaced another entry");
+}
+
+TEST_F(LogTest, OldCheckpointsBecomeSparse) {
+  append_entries(600);
+  ASSERT_EQ(log_.delete_old_checkpoints(), Status());
+  std::set<int> versions;
+  for (const auto& file : fs::directory_iterator(get_metadata_url(root_, "checkpoints"))) {
+    versions.insert(std::stoi(file.path().filename()));
+  }
+  EXPECT_THAT(versions, testing::ElementsAre(0, 200, 300, 400, 500, 600));
+  EXPECT_EQ(log_.read_snapshot(199).value().partitions_size(), 199);
 }
 
 TEST_F(LogTest, MissingEntryIsNeverTheEndOfTheLog) {

@@ -132,6 +132,8 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
       });
     }));
     first_error.Update(delete_ended_leases(log));
+    // They only take space, so a policy may keep them.
+    first_error.Update(keep_outage(log.delete_old_checkpoints()));
     // Release 2.0 marked no output on a file system.
     if (!is_s3_url(log.get_root_url())) {
       first_error.Update(mark_stale_outputs(log, log.get_snapshot(), {}));

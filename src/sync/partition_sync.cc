@@ -19,6 +19,7 @@
 #include "proto/persistent_state.h"
 #include "storage/url.h"
 #include "sync/declarations.h"
+#include "sync/series_format.h"
 #include "sync/transaction_runner.h"
 
 namespace rangesort::sync {
@@ -56,6 +57,26 @@ bool is_rebuild(const proto::Transaction& open) {
   return std::ranges::count(open.superseded_paths(), open.output_path()) > 0;
 }
 
+// Changes with the partition and the settings, and when any source leaves or is about to.
+std::string describe_dependencies(const proto::DatasetSnapshot& snapshot, const std::string& name) {
+  proto::DatasetSnapshot dependencies;
+  *dependencies.mutable_settings() = snapshot.settings();
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    if (partition.name() == name) {
+      *dependencies.add_partitions() = partition;
+    } else if (!partition.retractions().empty()) {
+      *dependencies.add_partitions()->mutable_retractions() = partition.retractions();
+    }
+  }
+  for (const proto::Transaction& open : snapshot.transactions()) {
+    if (open.partition() == name || !open.planned_retractions().empty() ||
+        !open.claim().retractions().empty()) {
+      *dependencies.add_transactions() = open;
+    }
+  }
+  return dependencies.SerializeAsString();
+}
+
 class PartitionSync {
  public:
   PartitionSync(dataset::Log& log, JobCluster& cluster, const PartitionTarget& target,
@@ -81,6 +102,16 @@ class PartitionSync {
     return storage::join_url(log_.get_root_url(), path);
   }
 
+  Result<PartitionPlan> make_plan(const PartitionTarget& target) {
+    Result<PartitionPlan> plan =
+        plan_target(log_.get_root_url(), log_.get_snapshot(), target, cache_, stop_token_);
+    // That code would say that the command was refused before any work.
+    if (!has_committed_job_ || !absl::IsInvalidArgument(plan.status())) return plan;
+    return make_path_error(StatusCode::kUnavailable, get_attached_path(plan.status()),
+                           "the job is committed, but the search for further files has failed: {}",
+                           get_message(plan.status()));
+  }
+
   // Returns whether no further step is needed.
   Result<bool> take_step() {
     std::optional<proto::Transaction> open;
@@ -93,8 +124,7 @@ class PartitionSync {
     target.rebuilds_deleted_outputs |= open && is_rebuild(*open);
     target.submits_refused_input = target.is_primary && !cluster_.is_local();
     target.needs_job = std::exchange(needs_job_, false);
-    RS_ASSIGN_OR_RETURN(PartitionPlan plan, plan_target(log_.get_root_url(), log_.get_snapshot(),
-                                                        target, cache_, stop_token_));
+    RS_ASSIGN_OR_RETURN(PartitionPlan plan, make_plan(target));
     if (target_.is_preparation) return prepare_partition(plan);
     if (job_count_ == kMaxJobCount || (target_.is_only_withdrawal && plan.transaction &&
                                        !dataset::is_revision(*plan.transaction))) {
@@ -328,6 +358,20 @@ class PartitionSync {
     return changes;
   }
 
+  // Whether a plan that only adds files outlasts the entries up to `head`. Otherwise a busy
+  // partition could keep a large one from ever beginning. The claim compares the files again, and
+  // the next plan corrects the pending entries.
+  bool is_independent(const PartitionPlan& plan, const std::string& dependencies,
+                      const proto::DatasetSnapshot& head) const {
+    if (describe_dependencies(head, target_.name) != dependencies) return false;
+    if (!plan.transaction) return !plan.table.rows().empty();
+    dataset::PartitionView view(log_.get_root_url(), head, target_.name);
+    view.partition.set_series(target_.series);
+    return !dataset::is_revision(*plan.transaction) &&
+           !dataset::is_path_used(head, plan.transaction->output_path()) &&
+           check_series_format(view, plan.transaction->request()).ok();
+  }
+
   // Returns false if another writer was first, so that the plan is void.
   Result<bool> record_plan(PartitionPlan& plan, bool begins) {
     Changes changes;
@@ -345,10 +389,11 @@ class PartitionSync {
     }
     if (changes.empty()) return true;
     const uint64_t version = log_.get_snapshot().version();
+    const std::string dependencies = describe_dependencies(log_.get_snapshot(), target_.name);
     RS_RETURN_IF_ERROR(inject_fault("sync.planned"));
     bool is_current = false;
     RS_RETURN_IF_ERROR(log_.append([&](const proto::DatasetSnapshot& head) {
-      is_current = head.version() == version;
+      is_current = head.version() == version || is_independent(plan, dependencies, head);
       return is_current ? changes : Changes();
     }));
     return is_current;
@@ -373,6 +418,7 @@ class PartitionSync {
     }
     RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log_));
     if (outcome.status.ok()) {
+      has_committed_job_ = true;
       cache_.mapped_hashes.insert(plan.job_file_hashes.begin(), plan.job_file_hashes.end());
     }
     if (dataset::find_transaction(log_.get_snapshot(), transaction.transaction_id()) == nullptr) {
@@ -445,6 +491,7 @@ class PartitionSync {
   int job_count_ = 0;
   bool needs_job_ = false;  // For the next plan.
   bool has_rerun_job_ = false;
+  bool has_committed_job_ = false;
   std::string aborted_path_;  // Of the output whose transaction has ended without this command.
   bool was_revision_aborted_ = false;  // Its next plan may have another path.
   Status aborted_status_;

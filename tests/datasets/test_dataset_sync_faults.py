@@ -208,6 +208,24 @@ def test_file_is_not_pending_if_its_correction_was_committed_since_the_plan(clus
     dataset.check_records([corrected], "--strict")
 
 
+def test_plan_outlasts_a_commit_of_another_partition(cluster):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    parts = [dataset.deliver_file(f"{day}/a.dat") for day in (FIRST, SECOND)]
+    dataset.run_sync()
+    late = dataset.deliver_file(f"{FIRST}/late.dat")
+    gate = cluster.create_gate()
+    sync = dataset.start_sync("--partition", FIRST, faults=gate.make_rule("sync.planned"))
+    sync.wait_for_fault("sync.planned")
+    dataset.deliver_file(f"{SECOND}/copy.dat", late)
+    other = dataset.deliver_file(f"{SECOND}/late.dat")
+    dataset.run_sync("--partition", SECOND)
+    gate.open()
+    assert sync.wait_for_exit() == 0
+    assert sync.count_faults("sync.planned") == 1
+    dataset.check_records([*parts, late, other], "--strict")
+
+
 def test_alias_is_not_recorded_for_a_source_that_was_replaced_since_the_plan(cluster):
     cluster.start(1)
     dataset = Dataset(cluster)
