@@ -55,6 +55,7 @@ class ConcurrentCommands(Commands):
     def resolve_concurrently(self) -> None:
         require(not all(delivery.is_settled for delivery in self.ledger.deliveries.values()))
         self._require_scheduled_sync()
+        self.remove_stray_path()
         self.history.run_sync()
         with self._add_rivals():
             self.resolve_files()

@@ -152,6 +152,7 @@ class History:
         return ["sync", "--config", "job.toml", "--input",
                 self.workspace.get_url(f"{self.input_root}/{self.layout.input}"), "--output",
                 f"{self.root}/{series}".rstrip("/"),
+                *(["--key", self.settings.other_key] if series != self.series[0] else []),
                 *(["--partition", self.get_name(night, series)] if night else [])]
 
     def run_sync(self, *options: str, night: Night | None = None) -> int:

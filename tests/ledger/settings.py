@@ -64,6 +64,10 @@ class Settings:
             return False
         return self.command in LAYOUTS[self.layout].commands
 
+    @property
+    def other_key(self) -> str:
+        return "amount" if self.format == "csv" else "amount=23:16"
+
     def describe(self) -> list[str]:
         return [f"{name}={value}" for name, value in vars(self).items()
                 if value != CHOICES[name][0]]
