@@ -12,8 +12,9 @@ source scripts/setup.sh
 # shellcheck disable=SC2119
 install_test_dependencies
 install_arrow_python arrow
-# Packages need the static binary, which sanitizers do not support.
-(($# > 0)) || set -- tests --ignore tests/integration/test_packaging.py
+install_earlier_releases
+# Packages and the reproduction scripts need the static binary, which sanitizers do not support.
+(($# > 0)) || set -- tests --ignore tests/integration/test_packaging.py --ignore tests/reproductions
 
 clock_free_tests='^(sort|scheduler|simulation|partition|projection)/'
 stages=${STAGES:-build test}
