@@ -16,7 +16,7 @@ One `last_adopted_partition` for all series was compared bytewise.
 
 ## Fix
 
-Each adopted partition is marked, and a night is held back only before an adopted member of its own series, by key.
+Each adopted partition is marked, and a night is held back only before an adopted member of its own series whose key differs only in digits. The first fix compared all keys without a date, and the ledger test found that a new `east` then waited behind an adopted `north`.
 
 ## Cost
 
@@ -26,3 +26,4 @@ None.
 
 - `tests/reproductions/operator/bug_525_adopted_name_blocks_all_new_nights.py`
 - `tests/reproductions/dataset-leads/bug_525_unpadded_month_blocks_october_after_adoption.py`
+- `test_only_a_lower_number_than_an_adopted_one_waits_to_be_named`

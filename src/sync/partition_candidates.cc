@@ -7,6 +7,7 @@
 #include "base/compressed_name.h"
 #include "base/shell_quoting.h"
 #include "client/input_paths.h"
+#include "dataset/adoption_series.h"
 #include "dataset/name_patterns.h"
 #include "dataset/partition_order.h"
 #include "dataset/snapshot.h"
@@ -82,7 +83,8 @@ class CandidateFinder {
       if (partition.precedes_start()) continue;
       add_first_key(member.key);
       if (!partition.tables().empty()) found_.last_sorted_key = member.key;
-      if (member.is_adopted) found_.last_adopted_keys[is_date_key(member.key)] = member.key;
+      if (member.is_adopted)
+        found_.last_adopted_keys[dataset::remove_digits(member.key)] = member.key;
     }
     for (const std::string& name : snapshot_.settings().first_nights()) {
       add_first_key(match_partition_name(options_, name).value_or(""));

@@ -1,7 +1,7 @@
 // Finds the partitions of a command's series in the log and in the input, before any is selected.
 #pragma once
 
-#include <array>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,7 +36,8 @@ struct CandidateSet {
   std::string night_key;
   std::string first_key;  // A date, or empty.
   std::string last_sorted_key;
-  std::array<std::string, 2> last_adopted_keys;  // By whether they are dates.
+  // By dataset::remove_digits of the key: only numbers put names in an order of time.
+  std::map<std::string, std::string> last_adopted_keys;
   std::vector<std::string> warnings;
 };
 

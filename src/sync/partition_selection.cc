@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/shell_quoting.h"
+#include "dataset/adoption_series.h"
 #include "dataset/input_owner.h"
 #include "dataset/partition_order.h"
 #include "dataset/pending_changes.h"
@@ -149,11 +150,12 @@ class TargetSelector {
              "reports the input before it, and expiring it leaves out all earlier ones too";
     }
     // The outputs of a night that was missing at the adoption may have been merged and deleted.
-    const std::string& adopted_key = found_.last_adopted_keys[is_date_key(candidate.key)];
+    const auto adopted = found_.last_adopted_keys.find(dataset::remove_digits(candidate.key));
     const bool was_named =
         candidate.target.is_named ||
         (candidate.partition != nullptr && !candidate.partition->request().input_urls().empty());
-    return !was_named && is_earlier(candidate.key, adopted_key)
+    return !was_named && adopted != found_.last_adopted_keys.end() &&
+                   is_earlier(candidate.key, adopted->second)
                ? "the partition had no output at the adoption"
                : "";
   }

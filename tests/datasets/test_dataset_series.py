@@ -86,6 +86,18 @@ def test_partitions_are_listed_by_the_value_of_their_keys(dataset):
     assert list(count_records(dataset)) == ["depot-9", "depot-10", FIRST]
 
 
+def test_only_a_lower_number_than_an_adopted_one_waits_to_be_named(dataset):
+    for name in ("north", "week-10"):
+        records = dataset.deliver_file(f"{name}/a.dat")
+        dataset.cluster.run_job(dataset.make_nightly_job(name).replace(records=records))
+    dataset.run_command("init")
+    for name in ("east", "week-9", "week-11"):
+        dataset.deliver_file(f"{name}/a.dat")
+    dataset.run_sync(expected_status=4)
+    assert list_pending_files(dataset) == [("week-9", "missed")]
+    assert set(dataset.list_outputs()) == {"east", "north", "week-10", "week-11"}
+
+
 def test_file_that_is_a_partition_may_be_compressed_and_corrected(dataset):
     records = dataset.deliver_file(f"{FIRST}.dat")
     dataset.run_sync()
