@@ -38,7 +38,7 @@ class PathTemplate {
   struct Match {
     std::string text;         // With the values that an existing path has. Globs stay in it.
     bool loses_date = false;  // Its key lacks the year, month or day that the path has beside it.
-    auto operator<=>(const Match&) const = default;
+    bool operator<(const Match& other) const { return text < other.text; }
   };
   // A name that the template matches, and below which nothing can be listed.
   struct Obstacle {
