@@ -37,9 +37,11 @@ class Contents:
         self.records = []
         self._contents_by_first_record = {}
 
-    def create_content(self, original=None, record_count=RECORDS_PER_FILE):
-        """Returns a new content, which has most records of `original` if that is given."""
+    def create_content(self, original=None, record_count=None):
+        """Returns a new content, which has most records of `original` if that is given. Unrelated
+        ones differ in their counts, so that none passes for the correction of a deleted file."""
         content = len(self.records)
+        record_count = record_count or RECORDS_PER_FILE + content
         records = make_records(record_count, PARCEL_COUNT, seed=2 * content)
         if original is not None:
             records = np.vstack([records[:CORRECTED_RECORD_COUNT],
@@ -84,6 +86,7 @@ class Model:
         self.expired_partitions = set()
         self.relocated = set()  # Live under the name of a copy, since the original was corrected.
         self.contents_by_partition = collections.defaultdict(set)  # All that it has accepted.
+        self.sorted_partitions = {}  # By content.
         self.changes = []
 
     def list_files_of(self, content):
@@ -93,6 +96,13 @@ class Model:
     def list_changed_files(self):
         return [file for file, content in self.files.items()
                 if self.accepted.get(file, content) != content]
+
+    def is_waiting(self, file):
+        """Whether only a step takes the changed file, since another has delivered its old
+        content."""
+        old_content = self.accepted[file]
+        return (list(self.accepted.values()).count(old_content) > 1
+                or self.sorted_partitions[old_content] != file[0])
 
     def is_settled(self, content):
         """Whether every file that has or had `content` is accepted, present and unchanged."""
@@ -114,16 +124,23 @@ class Model:
                 continue
             is_new = content not in self.live | self.withdrawn | self.expired
             if (file in self.bad_files or (is_new and file[0] in self.expired_partitions)
-                    or (old_content is not None and not replaces_changed_files)):
+                    or (old_content is not None
+                        and (not replaces_changed_files or self.is_waiting(file)))):
                 pending_files.add(file)
                 continue
-            self.accepted[file] = content
-            self.contents_by_partition[file[0]].add(content)
-            if old_content in self.accepted.values():
-                self.relocated.add(old_content)
-            self._record_change(self.live & {old_content} - set(self.accepted.values()),
-                                {content} if is_new else set())
+            self.accept_file(file)
         return pending_files
+
+    def accept_file(self, file):
+        """The old content leaves, unless another file has it."""
+        content, old_content = self.files[file], self.accepted.get(file)
+        is_new = content not in self.live | self.withdrawn | self.expired
+        self.accepted[file] = content
+        self.contents_by_partition[file[0]].add(content)
+        if old_content in self.accepted.values():
+            self.relocated.add(old_content)
+        self._record_change(self.live & {old_content} - set(self.accepted.values()),
+                            {content} if is_new else set())
 
     def withdraw_content(self, content):
         self.withdrawn.add(content)
@@ -208,6 +225,7 @@ class VersionChecker:
         assert found == expected, f"lost={set(expected - found)} unexpected={set(found - expected)}"
         for content in found - previous:
             self.positions[content] = self._find_position(content, version)
+            self.model.sorted_partitions[content] = self.positions[content][0]
             self.model.relocated.discard(content)
         relocated = found & self.model.relocated
         self.contents.check_data(data, sorted(found - relocated, key=self.positions.get), relocated)

@@ -11,6 +11,7 @@ import pytest
 
 from support.datasets import Dataset, make_scans
 from support.nights import DAYS
+from support.pending_files import get_steps, run_step, withdraw_original
 from support.records import RECORD_SIZE
 
 NIGHTS = DAYS[:2]
@@ -153,8 +154,22 @@ class Sequence:
             record.tobytes() for content in contents for record in self.parts[content][1])
         return contents
 
+    def run_first_step(self, old_contents, expected_contents):
+        """Runs the step for one waiting file that matches what happened. Returns False if no file
+        has a step that takes it."""
+        pending_urls = self.depots[0][0].list_pending_urls()
+        for key in sorted(self.files):
+            dataset, path = self.depots[key[0]][-1], self.get_path(key)
+            if dataset.get_file_url(path) in pending_urls and "add" in (
+                    steps := get_steps(dataset, path)):
+                is_replaced = key in old_contents and old_contents[key] not in expected_contents
+                run_step(dataset, path, "replace" if is_replaced and "replace" in steps else "add")
+                return True
+        return False
+
     def sync_until_complete(self):
         print("sync")
+        old_contents = dict(self.oracle.last_contents)
         earlier_contents = set(self.oracle.live_contents)
         self.oracle.observe_files({key: content for key, (_, content) in self.files.items()})
         expected_contents = set(self.oracle.live_contents)
@@ -165,7 +180,9 @@ class Sequence:
             assert (earlier_contents & expected_contents <= self.read_contents()
                     <= earlier_contents | expected_contents)
             cause = next((cause for cause in remedies if cause in result.stderr), None)
-            assert cause, "no remedy is left"
+            if not cause:
+                assert self.run_first_step(old_contents, expected_contents), "no remedy is left"
+                continue
             self.ambiguity_count += cause == "ambiguous"
             remedies.pop(cause)()
         self.oracle.observe_files({key: content for key, (_, content) in self.files.items()})
@@ -176,7 +193,7 @@ class Sequence:
         self.restore_archived_files()
         self.sync_until_complete()
         key = self.random.choice(sorted(self.files))
-        self.depots[key[0]][-1].withdraw_file(self.get_path(key))
+        withdraw_original(self.depots[key[0]][-1], self.get_path(key))
         self.oracle.withdraw_content(self.files[key][1])
         assert self.read_contents() == self.oracle.live_contents
 

@@ -23,6 +23,7 @@ import pytest
 from chaos.dataset_oracle import Contents, ContinuousReader, Model, VersionChecker
 from support.cluster import Cluster
 from support.datasets import REBUILD, RETRACT, Dataset
+from support.pending_files import run_step, withdraw_original
 from support.process import wait_until
 from support.records import KEY
 
@@ -136,6 +137,8 @@ class Schedule:
     def deliver_file(self, day, content=None, is_bad=False, extension=None):
         tag = self.random.choice(NAME_TAGS.replace(self.excluded_tags[day], ""))
         extension = extension or self.random.choice(["dat", "dat.gz", "dat.zst"])
+        if is_bad and extension == "dat.zst":
+            extension = "dat.gz"  # A cut zstd block has no record that would confirm its repair.
         return self.write_file((day, f"{next(self.file_numbers):03}.{tag}.{extension}"),
                                self.contents.create_content() if content is None else content,
                                is_bad)
@@ -190,17 +193,15 @@ class Schedule:
             self.deliver_file(day, model.files[file])
             self.delete_file(file)
             return True
-        # A correction that overlaps a file also covers its copies, which are then in no version.
+        # A correction that overlaps a file with copies needs their withdrawal, which would leave
+        # them in no version.
         single_files = [file for file in files if model.list_files_of(model.files[file]) == [file]]
-        # A rebuild takes two versions for the correction of another partition's source.
-        foreign_files = {file for file in single_files if not self.has_source_columns
-                         and self.checker.positions[model.files[file]][0] != file[0]}
-        files, single_files = set(files) - foreign_files, set(single_files) - foreign_files
         if kind == "reverted":
             file = self.choose_item(
                 file for file, content in self.earlier_contents.items()
                 if file in (*single_files, *model.list_changed_files())
-                and model.list_files_of(content) in ([], [file]))
+                and model.list_files_of(content) in ([], [file])
+                and content not in model.withdrawn)
             content = self.earlier_contents.get(file)
         elif file := self.choose_item(single_files if kind == "corrected" else files):
             content = self.contents.create_content(
@@ -249,6 +250,22 @@ class Schedule:
             url.rpartition("/")[0] if url.rpartition("/")[0] in reported_urls else url
             for url in pending_urls}
         assert not pending_urls or any(url in result.stderr for url in pending_urls), result.stderr
+        if replaces_changed_files:
+            self.run_steps(dataset)
+
+    def run_steps(self, dataset):
+        """Takes each correction that has waited. Its old content stays if another file has it."""
+        model = self.model
+        for file in sorted(set(model.list_changed_files()) & self.pending_files):
+            old_content = model.accepted[file]
+            is_kept = list(model.accepted.values()).count(old_content) > 1
+            if not is_kept and model.is_waiting(file):
+                model.withdraw_content(old_content)
+            model.accept_file(file)
+            run_step(dataset, "/".join(file), "add" if is_kept else "replace")
+            self.pending_files.remove(file)
+            self.record_event("step", file, is_kept)
+            self.checker.check_new_versions()
 
     def check_disturbed_client(self, client, *fault_statuses):
         """Waits for a sync that ran beside a fault or beside the other cluster."""
@@ -362,7 +379,7 @@ class Schedule:
                 model.withdraw_content(model.files[file])
                 if self.counts["restored"] and self.random.random() < 0.5:
                     self.delete_file(file)
-                dataset.withdraw_file("/".join(file))
+                withdraw_original(dataset, "/".join(file))
                 self.checker.check_new_versions()
             return file
         if kind == "restored":
