@@ -17,9 +17,11 @@ namespace {
 constexpr std::string_view kTableSuffix = ".table";
 constexpr std::string_view kChecksumIndexSuffix = ".checksums";
 constexpr std::string_view kUrlIndexSuffix = ".urls";
+constexpr std::string_view kEndIndexSuffix = ".ends";
 
 // An index file is an array of these structures.
-static_assert(std::endian::native == std::endian::little && sizeof(UrlIndexEntry) == 32);
+static_assert(std::endian::native == std::endian::little && sizeof(UrlIndexEntry) == 32 &&
+              sizeof(provenance::EndChecksums) == 16);
 
 uint64_t hash_text(std::string_view text, uint64_t seed = 0) {
   return sort::hash_bytes(std::as_bytes(std::span(text)), seed);
@@ -63,6 +65,17 @@ std::vector<UrlIndexEntry> make_url_index(const proto::SourceTable& table,
                        hash_source_id(is_foreign ? row.original() : own_id),
                        row.is_moved() ? UrlIndexEntry::kMovedMarker
                                       : hash_expected_checksums(file.expected_hashes())});
+  }
+  return entries;
+}
+
+std::vector<provenance::EndChecksums> make_end_index(const proto::SourceTable& table,
+                                                     const std::string& /*table_id*/) {
+  std::vector<provenance::EndChecksums> entries(table.rows_size());
+  for (int index = 0; index < table.rows_size(); ++index) {
+    const proto::SourceRow& row = table.rows(index);
+    if (!row.has_original())
+      entries[index] = provenance::compute_end_checksums(row.file().digest());
   }
   return entries;
 }
@@ -113,7 +126,11 @@ Result<std::vector<Entry>> read_index(const std::string& root_url, const std::st
   const Result<std::string> content = read_checked_file(get_table_url(root_url, table_id, suffix));
   if (absl::IsNotFound(content.status()) || absl::IsDataLoss(content.status())) {
     RS_ASSIGN_OR_RETURN(const proto::SourceTable table, read_source_table(root_url, table_id));
-    return make_index(table, table_id);
+    std::vector<Entry> entries = make_index(table, table_id);
+    if (suffix == kEndIndexSuffix) {
+      write_index(get_table_url(root_url, table_id, suffix), entries).IgnoreError();
+    }
+    return entries;
   }
   RS_RETURN_IF_ERROR(content.status());
   std::vector<Entry> entries(content->size() / sizeof(Entry));
@@ -206,6 +223,11 @@ std::vector<std::string> list_index_urls(const std::string& root_url,
     }
   }
   return urls;
+}
+
+Result<std::vector<provenance::EndChecksums>> read_end_index(const std::string& root_url,
+                                                             const std::string& table_id) {
+  return read_index(root_url, table_id, kEndIndexSuffix, make_end_index);
 }
 
 }  // namespace rangesort::dataset

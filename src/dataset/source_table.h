@@ -1,4 +1,4 @@
-// The immutable table of the files that one transaction has identified, and two indexes that are
+// The immutable table of the files that one transaction has identified, and indexes that are
 // small enough to be read for all tables. A damaged or missing index is recomputed from its table.
 // A damaged or missing table is kDataLoss. Thread-safe.
 #pragma once
@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "proto/dataset.pb.h"
+#include "provenance/overlap.h"
 
 namespace rangesort::dataset {
 
@@ -48,6 +49,11 @@ Result<std::vector<uint64_t>> read_checksum_index(const std::string& root_url,
 // Returns one entry for each row.
 Result<std::vector<UrlIndexEntry>> read_url_index(const std::string& root_url,
                                                   const std::string& table_id);
+
+// Returns one entry for each row, which is empty for an alias. Only a table that is beyond the
+// search for overlaps needs this index, so its first reader writes it, if it may.
+Result<std::vector<provenance::EndChecksums>> read_end_index(const std::string& root_url,
+                                                             const std::string& table_id);
 
 // Equal for the copies of a file, also with other line ends. `content` is a ContentDigest or a
 // ScanSummary.

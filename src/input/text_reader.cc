@@ -147,7 +147,7 @@ class TextReader final : public text::RecordSink {
   void start_decoder(uint64_t start_offset, uint64_t limit_offset, bool starts_file) {
     part_.set_start_offset(start_offset);
     if (starts_file) part_.set_first_line(layout_.first_data_line);
-    digester_.emplace(starts_file, options_.sample_rates);
+    digester_.emplace(starts_file, options_.sample_rates, syntax_.format.has_quoted_fields());
     decoder_.emplace(syntax_.format, layout_, text::PartOptions{start_offset, limit_offset}, *this);
   }
 

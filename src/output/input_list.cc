@@ -26,6 +26,8 @@
 // - `files[].tail_checksum`: XXH3-64 of the little-endian 32-bit hashes of the last 16 records.
 //   Only if at least 9 of them are distinct.
 // - `files[].ordered_checksum`: Depends on the order of the records too.
+// - `files[].unquoted_difference`: Only of CSV or TSV with quote characters. What
+//   `identity_checksum` gains if the records lose them.
 // - `files[].output`: The earlier output whose range this is. Such a file is no source.
 // - `inherited_sources`: The earlier outputs' sources, in the form of `files`.
 // - `unknown_sources`: URLs of earlier outputs whose sources are unknown, or that were read only in
@@ -107,6 +109,9 @@ void encode_digest(const proto::ContentDigest& digest, Samples samples, ObjectWr
   if (digest.record_count() > 0) {
     element.add_number("record_count", digest.record_count());
     element.add_bytes("identity_checksum", format_checksum(digest.identity_checksum()));
+  }
+  if (digest.unquoted_difference() != 0) {
+    element.add_bytes("unquoted_difference", format_checksum(digest.unquoted_difference()));
   }
   element.add_bytes("ordered_checksum", format_checksum(digest.ordered_checksum()));
   element.add_bytes("first_record_checksum", format_checksum(digest.first_record_checksum()));
@@ -200,6 +205,7 @@ void decode_file(const JsonField& element, File& file) {
   digest.set_checksum(element["checksum"].get_checksum());
   digest.set_record_count(element.get_optional("record_count").get_unsigned());
   digest.set_identity_checksum(element.get_optional("identity_checksum").get_checksum());
+  digest.set_unquoted_difference(element.get_optional("unquoted_difference").get_checksum());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   decode_base64_hashes(element.get_optional("sketch"), *digest.mutable_sketch());

@@ -250,7 +250,23 @@ uint64_t TextDigester::add_identity(std::string_view record, uint64_t hash, uint
                                mix_bits(hash + kIndexMultiplier * offset));
   if (record.ends_with("\r\n")) hash = hash_with_line_feeds(record);
   digest_.set_identity_checksum(digest_.identity_checksum() + hash);
+  if (has_quoted_fields_ && record.find('"') != std::string_view::npos) {
+    digest_.set_unquoted_difference(digest_.unquoted_difference() + hash_without_quotes(record) -
+                                    hash);
+  }
   return hash;
+}
+
+uint64_t TextDigester::hash_without_quotes(std::string_view record) {
+  if (unquoted_record_.size() < record.size()) unquoted_record_.resize(record.size());
+  char* const copy = unquoted_record_.data();
+  size_t size = 0;
+  for (const char character : record) {
+    copy[size] = character;
+    size += static_cast<size_t>(character != '"');
+  }
+  const std::string_view unquoted(copy, size);
+  return unquoted.ends_with("\r\n") ? hash_with_line_feeds(unquoted) : XXH3_64bits(copy, size);
 }
 
 proto::ContentDigest TextDigester::take_digest() {
@@ -269,6 +285,7 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
     total.set_first_record_checksum(next.first_record_checksum());
   }
   total.set_identity_checksum(total.identity_checksum() + next.identity_checksum());
+  total.set_unquoted_difference(total.unquoted_difference() + next.unquoted_difference());
   total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
   total.set_ordered_checksum(total.ordered_checksum() + next.ordered_checksum());

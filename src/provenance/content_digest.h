@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -63,8 +64,9 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
 // records precede it, so a record's segment is chosen by its offset, except in the file's head.
 class TextDigester {
  public:
-  explicit TextDigester(bool starts_file, const proto::SampleRates& rates = {})
-      : starts_file_(starts_file) {
+  explicit TextDigester(bool starts_file, const proto::SampleRates& rates = {},
+                        bool has_quoted_fields = false)
+      : starts_file_(starts_file), has_quoted_fields_(has_quoted_fields) {
     set_sample_rates(digest_, rates);
   }
 
@@ -78,7 +80,11 @@ class TextDigester {
   // Returns the record's term of identity_checksum.
   uint64_t add_identity(std::string_view record, uint64_t hash, uint64_t offset);
 
+  uint64_t hash_without_quotes(std::string_view record);
+
   const bool starts_file_;
+  const bool has_quoted_fields_;
+  std::string unquoted_record_;  // A workspace.
   proto::ContentDigest digest_;
   std::array<uint32_t, kTailRecordCount> tail_hashes_{};  // By record_count, cyclically.
   uint64_t next_segment_start_ = 0;

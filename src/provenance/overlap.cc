@@ -25,6 +25,11 @@ constexpr size_t kSegmentSampleCount = kHeadHashCount;
 // A few inserted or deleted records shift the hashes of this many first segments to other ones.
 constexpr size_t kShortSegmentCount = 31;
 
+// A correction changes a segment's hash more often than its records, so under half of the hashes
+// may remain. This many in each of a file's last two doublings are a copy's: no shared block spans
+// both.
+constexpr size_t kMinSpreadSegmentCount = 2;
+
 // Leaves out the first record, which is often a header.
 Hashes get_segment_hashes(const proto::ContentDigest& digest) {
   return is_legacy_digest(digest) ? make_span(digest.head_hashes())
@@ -71,6 +76,7 @@ bool has_shared_segments(Hashes hashes, Hashes other_hashes, size_t end_index) {
   const Hashes short_hashes = other_hashes.first(std::min(other_hashes.size(), kShortSegmentCount));
   size_t sample_count = 0;
   size_t shared_count = 0;
+  size_t last_half_count = 0;  // Of the shared ones.
   for (size_t index = end_index; index-- > 0 && sample_count < kSegmentSampleCount;) {
     // A hash that returns after the head is filler, or from a small set of values.
     const Hashes later =
@@ -83,7 +89,12 @@ bool has_shared_segments(Hashes hashes, Hashes other_hashes, size_t end_index) {
     if (index < kShortSegmentCount ? std::ranges::count(short_hashes, hashes[index]) > 0
                                    : hashes[index] == other_hashes[index]) {
       ++shared_count;
+      if (index + kSegmentsPerDoubling > end_index) ++last_half_count;
     }
+  }
+  if (end_index >= kShortSegmentCount + kSegmentSampleCount &&
+      std::min(last_half_count, shared_count - last_half_count) >= kMinSpreadSegmentCount) {
+    return true;
   }
   return shared_count >= 2 && 2 * shared_count > std::min(end_index, kSegmentSampleCount);
 }
@@ -141,6 +152,11 @@ bool is_contained(const proto::SourceFile& file, const proto::SourceFile& other)
           has_shifted_head(hashes, other_hashes) || is_prefix(file, other));
 }
 
+// Equal for CSV files whose records differ only in their quoting. 0 unless `digest` is of text.
+uint64_t get_unquoted_checksum(const proto::ContentDigest& digest) {
+  return digest.identity_checksum() + digest.unquoted_difference();
+}
+
 }  // namespace
 
 Relation compare_sources(const proto::SourceFile& left, const proto::SourceFile& right) {
@@ -154,9 +170,22 @@ Relation compare_sources(const proto::SourceFile& left, const proto::SourceFile&
        std::ranges::equal(get_base_sketch(left.digest()), get_base_sketch(right.digest())))) {
     return Relation::kEqual;
   }
+  if (left.digest().unquoted_difference() != right.digest().unquoted_difference() &&
+      get_unquoted_checksum(left.digest()) == get_unquoted_checksum(right.digest())) {
+    return Relation::kOverlapping;
+  }
   // NOLINTNEXTLINE(readability-suspicious-call-argument): both directions count.
   return is_contained(left, right) || is_contained(right, left) ? Relation::kOverlapping
                                                                 : Relation::kDifferent;
+}
+
+EndChecksums compute_end_checksums(const proto::ContentDigest& digest) {
+  EndChecksums checksums{.tail = get_tail_checksum(digest)};
+  const Hashes hashes = get_segment_hashes(digest);
+  if (hashes.size() >= kHeadHashCount && !is_filler(hashes.first(kHeadHashCount))) {
+    checksums.head = XXH3_64bits(hashes.data(), kHeadHashCount * sizeof(uint32_t));
+  }
+  return checksums;
 }
 
 void compute_index_keys(const proto::SourceFile& file, std::vector<IndexKey>& keys) {
@@ -197,7 +226,7 @@ void compute_index_keys(const proto::SourceFile& file, std::vector<IndexKey>& ke
   }
   const std::string_view name = remove_compression_extension(file.url());
   for (const uint64_t hash :
-       {digest.first_record_checksum(), get_tail_checksum(digest),
+       {digest.first_record_checksum(), get_tail_checksum(digest), get_unquoted_checksum(digest),
         uint64_t{XXH3_64bits_withSeed(name.data(), name.size(), digest.first_record_checksum())}}) {
     if (hash != 0) add_key(hash, kWholeHash, /*is_weak=*/false);
   }

@@ -17,7 +17,7 @@ namespace rangesort::provenance {
 // In order of precedence.
 enum class Relation : uint8_t {
   kEqual,        // They have the same records, in any order.
-  kOverlapping,  // One is a grown, cut or corrected copy, or a legacy digest cannot rule that out.
+  kOverlapping,  // One is a grown, cut, corrected or requoted copy, or may be by a legacy digest.
   kDifferent,
 };
 
@@ -32,6 +32,14 @@ VersionIdentity get_version_identity(const File& file) {
   return {is_s3_url(file.url()) ? std::string_view() : file.url(), file.size_bytes(),
           get_version_time_or_etag(file.version())};
 }
+
+// Of the 16 first records but the very first, and of the 16 last. Each is 0 if those are unknown,
+// fewer, or filler. A copy that has grown or was cut at one end keeps the other checksum.
+struct EndChecksums {
+  uint64_t head = 0;
+  uint64_t tail = 0;
+};
+EndChecksums compute_end_checksums(const proto::ContentDigest& digest);
 
 struct IndexKey {
   uint32_t hash = 0;
