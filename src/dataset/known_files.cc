@@ -64,13 +64,18 @@ PartitionView::PartitionView(std::string root_url, const proto::DatasetSnapshot&
 }
 
 bool PartitionView::shares_sources(const proto::Partition& other) const {
+  return other.name() == partition.name() ||
+         (!partition.has_own_sources() && compares_sources(other));
+}
+
+bool PartitionView::compares_sources(const proto::Partition& other) const {
   // The content of `dataset init --expired` belongs to no series.
   const bool is_imported = other.is_expired() && !other.tables().empty() &&
                            other.request().record_size() == 0 &&
                            other.request().input_urls().empty();
   return other.name() == partition.name() ||
          (snapshot.settings().identity_scope() == proto::SCOPE_DATASET &&
-          !partition.has_own_sources() && (is_imported || other.series() == partition.series()));
+          (is_imported || other.series() == partition.series()));
 }
 
 std::vector<std::string> PartitionView::list_table_ids(const proto::Partition& other) const {
@@ -169,7 +174,7 @@ Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& vie
                           std::ranges::any_of(table_ids, [&](const std::string& table_id) {
                             return source_table_ids.contains(table_id);
                           });
-    if (!may_hold || !view.shares_sources(partition)) continue;
+    if (!may_hold || !view.compares_sources(partition)) continue;
     std::map<uint64_t, ContentHolder> holders_by_url;
     for (const std::string& table_id : table_ids) {
       RS_ASSIGN_OR_RETURN(const auto entries, read_url_index(view.root_url, table_id));

@@ -19,6 +19,9 @@ struct PartitionView {
                 const std::string& name);
 
   // Whether content that `other` holds is not sorted again for this partition.
+  bool compares_sources(const proto::Partition& other) const;
+  // Whether such content is an alias too. Otherwise it is pending: in an input without a date, it
+  // may be the previous night's file as well as a part of a full copy.
   bool shares_sources(const proto::Partition& other) const;
 
   // Returns the ids of the tables of `other` in commit order, and then that of its open claim,
@@ -66,7 +69,7 @@ struct ContentHolder {
 };
 
 // Returns the rows that have the content of one of `sources`: their own, and their aliases in the
-// partitions with which the view's shares sources.
+// partitions with which the view's compares sources.
 Result<std::vector<ContentHolder>> find_content_holders(const PartitionView& view,
                                                         std::span<const proto::SourceId> sources);
 

@@ -58,7 +58,7 @@ class ConflictFinder {
     for (size_t index = 0; index < result_.files.size(); ++index) {
       FileFacts& facts = result_.files[index];
       if (result_.records[index].source_hash || facts.file->url().empty()) continue;
-      if (has_previous_content(facts)) continue;
+      if (result_.records[index].is_orphaned || has_previous_content(facts)) continue;
       if (facts.previous != nullptr && sources_by_url_.contains(facts.file->url())) {
         changed_files.push_back(&facts);
       } else if (!compare_with_recorded_files(facts)) {

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/shell_quoting.h"
 #include "dataset/snapshot.h"
+#include "dataset/stale_outputs.h"
 
 namespace rangesort::dataset {
 namespace {
@@ -50,6 +52,7 @@ class StepBuilder {
         add_keep_step("keep the dataset's records, and leave this out");
         if (!partition_.is_expired()) add_content_steps();
     }
+    for (PendingStep& step : steps_) add_consent(step);
     return std::move(steps_);
   }
 
@@ -83,6 +86,15 @@ class StepBuilder {
         {outcome, std::move(effect), added_count, removed_count, {get_url()}, std::move(commands)});
   }
 
+  void add_consent(PendingStep& step) const {
+    if (step.removed_record_count == 0 || check_retraction_consent(root_url_, snapshot_).ok())
+      return;
+    step.effect += " (after which no program may read the range files directly)";
+    step.commands.insert(
+        step.commands.begin(),
+        fmt::format("rangesort dataset init {} --corrections retract", quote_argument(root_url_)));
+  }
+
   void add_keep_step(std::string effect) {
     add_step("keep", std::move(effect), 0, 0,
              {fmt::format("rangesort dataset acknowledge {} --partition {} --file {}",
@@ -108,6 +120,12 @@ class StepBuilder {
                       {format_sync(" --allow-empty")});
     }
     add_keep_step("give up its present files");
+    static const std::regex kWrongCount(
+        R"(record_count=(\d+)[^=]*(=\d+ )?differs from --expect-records)");
+    if (std::smatch match; std::regex_search(entry_.message(), match, kWrongCount)) {
+      return add_step("add", "accept and add its record_count=" + match.str(1), std::nullopt, 0,
+                      {format_sync(" --expect-records " + match.str(1))});
+    }
     add_sort_step("");
   }
 

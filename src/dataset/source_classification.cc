@@ -120,10 +120,10 @@ Verdict classify_content(const FileFacts& facts, const SourceSet& replaced_sourc
   }
   Verdict verdict;
   const KnownSource* original = nullptr;
-  const KnownSource* variant = nullptr;  // With other line ends.
+  const KnownSource* variant = nullptr;  // With other line ends, or without aliases.
   for (const KnownSource* const source : facts.equal_sources) {
     if (source->state != State::kLive || source == facts.previous || original != nullptr) continue;
-    if (has_same_bytes(*facts.file, source->row.file())) {
+    if (source->takes_aliases && has_same_bytes(*facts.file, source->row.file())) {
       original = source;
     } else if (!facts.is_admitted) {
       variant = source;
@@ -289,7 +289,13 @@ PendingFile make_pending_file(std::span<const FileFacts> files, std::span<const 
   pending.clear_since_version();
   *pending.mutable_file() = *files[index].file;
   pending.set_conditions_hash(hash_read_conditions(pending.file(), request));
-  pending.set_record_count(proto::count_file_records(pending.file(), request));
+  // A changed file that equals a source adds no records.
+  const bool is_copy =
+      verdict.reason == PendingFile::CHANGED &&
+      std::ranges::any_of(files[index].equal_sources, [&](const KnownSource* source) {
+        return source != files[index].previous && source->state == State::kLive;
+      });
+  pending.set_record_count(is_copy ? 0 : proto::count_file_records(pending.file(), request));
   pending.set_is_changed(verdict.reason == PendingFile::OVERLAPPING && has_changed(files[index]));
   if (verdict.repeats_entry) return pending;
   pending.set_is_held(verdict.is_held);

@@ -35,6 +35,7 @@ struct KnownSource {
   State state = State::kLive;
   bool is_retractable = false;  // By the transaction that the classification is for.
   bool is_foreign = false;      // It is in another partition than the classified files.
+  bool takes_aliases = true;    // Of that partition; see PartitionView::shares_sources.
   // Only if a file changes or overlaps it: the result of list_holding_files.
   std::vector<HoldingFile> holders;
 };

@@ -28,6 +28,9 @@ namespace {
 using provenance::Relation;
 using State = KnownSource::State;
 
+// More distant sources that start or end alike share a header or a trailer.
+constexpr size_t kMaxDistantCandidateCount = 8;
+
 provenance::CandidateFilter make_candidate_filter(std::span<FileFacts* const> files) {
   std::vector<const proto::SourceFile*> sources;
   for (const FileFacts* const facts : files) sources.push_back(facts->file);
@@ -56,6 +59,7 @@ class SourceLookup {
       add_partition(*partition);
     }
     for (const SourceKey& key : options.withdrawn_sources) states_[key] = State::kWithdrawn;
+    for (const SourceKey& key : options.ignored_sources) states_[key] = State::kRestored;
   }
 
   LookupResult& get_result() { return result_; }
@@ -205,6 +209,7 @@ class SourceLookup {
           match_sizes(rows, files, partition->name() != view_.partition.name());
       }
     }
+    RS_RETURN_IF_ERROR(match_distant_rows(files));
     for (FileFacts* const facts : restored_files_) facts->retracted_source = nullptr;
     return {};
   }
@@ -321,7 +326,7 @@ class SourceLookup {
   }
 
   void add_partition(const proto::Partition& partition) {
-    if (view_.shares_sources(partition)) shared_partitions_.push_back(&partition);
+    if (view_.compares_sources(partition)) shared_partitions_.push_back(&partition);
     for (const std::string& table_id : view_.list_table_ids(partition)) {
       partitions_by_table_[table_id] = &partition;
     }
@@ -345,7 +350,8 @@ class SourceLookup {
                      .partition = partition.name(),
                      .row = row,
                      .state = state,
-                     .is_foreign = partition.name() != view_.partition.name()};
+                     .is_foreign = partition.name() != view_.partition.name(),
+                     .takes_aliases = view_.shares_sources(partition)};
     return entry->second;
   }
 
@@ -364,6 +370,44 @@ class SourceLookup {
     });
     const size_t first_index = own_index - std::min(own_index, count / 2);
     return partitions.subspan(std::min(first_index, partitions.size() - count), count);
+  }
+
+  Status match_distant_rows(std::span<FileFacts* const> files) {
+    const std::span<const proto::Partition* const> near_partitions = list_near_partitions();
+    if (near_partitions.size() == shared_partitions_.size()) return {};
+    absl::flat_hash_map<uint64_t, std::vector<SourceKey>> keys_by_checksum;
+    for (const FileFacts* const facts : files) {
+      const auto [head, tail] = provenance::compute_end_checksums(facts->file->digest());
+      for (const uint64_t checksum : {head, tail}) keys_by_checksum.try_emplace(checksum);
+    }
+    keys_by_checksum.erase(0);
+    for (const proto::Partition* const partition : shared_partitions_) {
+      if (keys_by_checksum.empty() || std::ranges::count(near_partitions, partition) > 0) continue;
+      for (const std::string& table_id : view_.list_table_ids(*partition)) {
+        RS_ASSIGN_OR_RETURN(const auto entries, read_end_index(view_.root_url, table_id));
+        for (uint32_t index = 0; index < entries.size(); ++index) {
+          for (const uint64_t checksum : {entries[index].head, entries[index].tail}) {
+            const auto candidates = keys_by_checksum.find(checksum);
+            if (candidates == keys_by_checksum.end()) continue;
+            candidates->second.emplace_back(table_id, index);
+            if (candidates->second.size() > kMaxDistantCandidateCount) {
+              keys_by_checksum.erase(candidates);
+            }
+          }
+        }
+      }
+    }
+    std::set<SourceKey> keys;
+    for (const auto& [checksum, candidates] : keys_by_checksum) {
+      keys.insert(candidates.begin(), candidates.end());
+    }
+    RS_ASSIGN_OR_RETURN(const auto rows_by_key, read_rows(view_.root_url, keys));
+    Rows rows;
+    for (const auto& [key, row] : rows_by_key) {
+      if (!changed_keys_.contains(key)) rows.emplace_back(key, &row);
+    }
+    match_rows(rows, files);
+    return {};
   }
 
   // Leaves only the live ones in `rows`.

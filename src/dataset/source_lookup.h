@@ -30,6 +30,7 @@ struct LookupOptions {
   // Likewise for a source of any partition, if its output's source column permits it.
   std::function<bool(const SourceKey&)> retracts_by_index = [](const SourceKey&) { return false; };
   std::set<SourceKey> withdrawn_sources;
+  std::set<SourceKey> ignored_sources;
   // hash_url of each file of a complete listing of the partition's input. Null: there is none.
   const absl::flat_hash_set<uint64_t>* listed_url_hashes = nullptr;
   // Whether the command has the absolute URL of this file in --allow-overlap.
@@ -57,8 +58,10 @@ struct LookupResult {
 // all files of a kind, and not for one pending file.
 bool has_exact_overlap_pattern(const proto::InputOptions& options, const std::string& url);
 
-// Finds equal sources in all partitions that share sources with the view's. Finds overlapping ones
-// and ranges in the view's partition and in the kOverlapPartitionCount partitions nearest to it.
+// Finds equal sources in all partitions that compare sources with the view's. Finds overlapping
+// ones and ranges in the view's partition and in the kOverlapPartitionCount partitions nearest to
+// it, and in the
+// others the overlapping sources that start or end as a file does.
 inline constexpr size_t kOverlapPartitionCount = 31;
 Result<LookupResult> look_up_sources(const PartitionView& view, const proto::JobRequest& request,
                                      std::span<const proto::SourceFile> files,

@@ -6,6 +6,7 @@
 #include "base/refusal_reason.h"
 #include "dataset/source_table.h"
 #include "input/file_digest.h"
+#include "input/file_names.h"
 #include "input/record_scanner.h"
 #include "proto/input_file.h"
 #include "proto/record_sizes.h"
@@ -166,6 +167,25 @@ absl::flat_hash_set<uint64_t> hash_listed_urls(const PartitionListing& listing) 
     hashes.insert(dataset::hash_url(file.url()));
   for (const std::string& url : input.sorted_urls) hashes.insert(dataset::hash_url(url));
   return hashes;
+}
+
+std::map<std::string, std::string> list_refused_names(const PartitionListing& listing,
+                                                      const proto::JobRequest& request) {
+  std::map<std::string, std::string> messages_by_url;
+  if (listing.input.refusal.ok()) return messages_by_url;
+  const auto add_name = [&](const std::string& url) {
+    const input::NameKind kind = input::classify_name(url);
+    if (kind == input::NameKind::kData || input::is_included(request.input_options(), url) ||
+        input::is_excluded(request.input_options(), url) ||
+        input::is_checksum_file(request.input_options(), url) ||
+        std::ranges::count(request.input_urls(), url) > 0) {
+      return;
+    }
+    messages_by_url[url] = fmt::format("input={}: {}", url, input::describe_reserved_name(kind));
+  };
+  for (const proto::InputFile& file : listing.input.files) add_name(file.url());
+  add_name(get_attached_path(listing.input.refusal));
+  return messages_by_url;
 }
 
 uint64_t hash_listing(const PartitionListing& listing) {

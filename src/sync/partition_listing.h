@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -42,6 +43,11 @@ Result<PartitionListing> list_partition(const dataset::PartitionView& view,
 
 // Returns dataset::hash_url of each listed file, known or not.
 absl::flat_hash_set<uint64_t> hash_listed_urls(const PartitionListing& listing);
+
+// Returns the refusal of each file, and of the first directory, that is refused only for its name.
+// Nothing else depends on such a file, so it need not hold back the others.
+std::map<std::string, std::string> list_refused_names(const PartitionListing& listing,
+                                                      const proto::JobRequest& request);
 
 // Adds to the cache each of `files` that it lacks: its digest, or why it has none. Fails only for
 // an outage or a stop request.

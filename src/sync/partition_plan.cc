@@ -142,6 +142,7 @@ class PartitionPlanner {
     if (target_.is_named || target_.is_primary) {
       RS_RETURN_IF_ERROR(check_recorded_exclusions(excluded_files));
     }
+    if (!is_first_) RS_RETURN_IF_ERROR(leave_out_refused_names());
     RS_ASSIGN_OR_RETURN(const bool has_records, may_have_records());
     has_accepted_input_ = !excluded_files.empty() || !listing_.known_source_hashes.empty();
     plan_.has_input =
@@ -196,6 +197,23 @@ class PartitionPlanner {
           file.url(), quote_argument(escape_glob(partition_.name())));
     }
     return {};
+  }
+
+  // The job excludes them, but the log records no exclusion, and they stay pending.
+  Status leave_out_refused_names() {
+    for (;;) {
+      const auto messages_by_url = list_refused_names(listing_, request_);
+      if (messages_by_url.empty()) return {};
+      for (const auto& [url, message] : messages_by_url) {
+        request_.mutable_input_options()->add_exclude_patterns(escape_glob(url));
+        PendingFile& entry = refused_entries_.emplace_back(
+            dataset::make_pending_url(url, PendingFile::LATE, message));
+        entry.mutable_file()->set_version(listing_.conditions[url].first);
+      }
+      RS_ASSIGN_OR_RETURN(listing_, list_partition(view_, request_, cache_, stop_token_,
+                                                   target_.search_cache.get()));
+      listing_.input.refusal.Update(check_no_sorted_output());
+    }
   }
 
   Status check_no_sorted_output() const {
@@ -373,6 +391,7 @@ class PartitionPlanner {
     if (!plan_.has_input && !request_.allow_empty()) {
       if (!partition_.request().input_urls().empty() && remaining_entries_.empty()) {
         add_missed_entry("a command was run for it, but its input has no records");
+        outcome_.pending_files.back().set_is_absent(true);
       }
       return;
     }
@@ -408,8 +427,8 @@ class PartitionPlanner {
   Status plan_later_output() {
     if (const Status& refusal = listing_.input.refusal; !refusal.ok()) {
       const std::string path = get_attached_path(refusal);
-      refused_entry_ = dataset::make_pending_url(path.empty() ? request_.input_urls(0) : path,
-                                                 PendingFile::LATE, get_message(refusal));
+      refused_entries_.push_back(dataset::make_pending_url(
+          path.empty() ? request_.input_urls(0) : path, PendingFile::LATE, get_message(refusal)));
       plan_.notices.push_back(get_message(refusal));
       if (!target_.withdrawals.empty() || !rebuilt_paths_.empty()) plan_.refusal = refusal;
       return {};
@@ -533,7 +552,7 @@ class PartitionPlanner {
       for (const std::string& url : outcome_.unsorted_urls) {
         entries.push_back(dataset::make_pending_url(url, PendingFile::LATE));
       }
-      if (refused_entry_) entries.push_back(*refused_entry_);
+      entries.insert(entries.end(), refused_entries_.begin(), refused_entries_.end());
     }
     RS_RETURN_IF_ERROR(add_readable_heads(partition_, request_, entries));
     plan_.pending = dataset::make_pending_change(partition_, entries);
@@ -553,7 +572,7 @@ class PartitionPlanner {
   bool has_accepted_input_ = false;
   Outcome outcome_;
   std::vector<PendingFile> remaining_entries_;
-  std::optional<PendingFile> refused_entry_;
+  std::vector<PendingFile> refused_entries_;
   PartitionPlan plan_;
 };
 

@@ -119,10 +119,52 @@ PendingFile make_unrepaired_entry(const PendingFile& omitted) {
   return entry;
 }
 
-bool is_retracted(const proto::DatasetSnapshot& snapshot, const proto::SourceId& source) {
-  return std::ranges::any_of(snapshot.partitions(), [&](const proto::Partition& partition) {
-    return dataset::find_retraction(partition, source) != nullptr;
-  });
+const proto::Retraction* find_retraction(const proto::DatasetSnapshot& snapshot,
+                                         const proto::SourceId& source) {
+  const proto::Partition* const owner = dataset::find_table_owner(snapshot, source.table_id());
+  return owner == nullptr ? nullptr : dataset::find_retraction(*owner, source);
+}
+
+// Returns the entry of an adopted file while its records are live, and are also in another live
+// source or had been withdrawn before.
+Result<std::optional<PendingFile>> update_duplicated_entry(const dataset::PartitionView& view,
+                                                           PendingFile entry) {
+  const proto::Retraction* const retraction =
+      find_retraction(view.snapshot, entry.related_source());
+  if (retraction == nullptr && view.partition.retractions().empty()) return entry;
+  dataset::LookupOptions options{.are_files_sorted = true};
+  const auto look_up_file = [&](const proto::SourceFile& file) {
+    return dataset::look_up_sources(view, view.partition.request(), std::span(&file, 1), options);
+  };
+  const auto is_live = [](const dataset::KnownSource* source) {
+    return source != nullptr && source->state == dataset::KnownSource::State::kLive;
+  };
+  RS_ASSIGN_OR_RETURN(const dataset::LookupResult own, look_up_file(entry.file()));
+  if (!dataset::has_previous_content(own.files[0]) || !is_live(own.files[0].previous)) {
+    return std::nullopt;
+  }
+  const auto table =
+      std::ranges::find(view.partition.tables(), own.files[0].previous->id.table_id(),
+                        &proto::SourceTableInfo::table_id);
+  if (retraction == nullptr ||
+      (retraction->kind() == proto::Retraction::WITHDRAWN &&
+       table != view.partition.tables().end() && retraction->version() < table->commit_version())) {
+    return entry;
+  }
+  options.ignored_sources = {dataset::get_source_key(own.files[0].previous->id)};
+  proto::SourceFile content = entry.file();
+  if (content.has_digest()) content.clear_url();
+  RS_ASSIGN_OR_RETURN(const dataset::LookupResult others, look_up_file(content));
+  for (const auto* sources :
+       {&others.files[0].equal_sources, &others.files[0].overlapping_sources}) {
+    const auto other = std::ranges::find_if(*sources, is_live);
+    if (other == sources->end()) continue;
+    *entry.mutable_related_source() = (*other)->id;
+    entry.set_message(fmt::format("the other source is path={} of partition={}",
+                                  (*other)->row.file().url(), (*other)->partition));
+    return entry;
+  }
+  return std::nullopt;
 }
 
 // Returns the URLs of the listed files that have another version, and whose content is not known.
@@ -200,10 +242,6 @@ Result<std::vector<PendingFile>> find_remaining_entries(const dataset::Partition
       return is_excluded();
     }
     if (pending.reason() == PendingFile::MISSED) return !view.partition.outputs().empty();
-    if (pending.reason() == PendingFile::DUPLICATED) {
-      return is_retracted(view.snapshot, pending.related_source()) ||
-             std::ranges::count(listing.withdrawn_urls, url) > 0;
-    }
     if (pending.reason() == PendingFile::LATE && listing.input.is_complete) return true;
     if (pending.reason() == PendingFile::UNLISTED) return target.has_searched_former_inputs;
     if (dataset::is_verdict(pending) && unread_urls.contains(url)) return false;
@@ -213,6 +251,12 @@ Result<std::vector<PendingFile>> find_remaining_entries(const dataset::Partition
   std::vector<PendingFile> read_entries;  // Their content may be committed elsewhere.
   std::vector<proto::SourceFile> contents;
   for (const PendingFile& recorded : view.partition.pending_files()) {
+    if (recorded.reason() == PendingFile::DUPLICATED) {
+      RS_ASSIGN_OR_RETURN(std::optional<PendingFile> entry,
+                          update_duplicated_entry(view, recorded));
+      if (entry) entries.push_back(*std::move(entry));
+      continue;
+    }
     const bool is_vanished = has_vanished(recorded);
     if (!is_vanished && has_ended(recorded)) continue;
     PendingFile pending = is_vanished ? make_vanished_entry(recorded) : recorded;
@@ -222,7 +266,6 @@ Result<std::vector<PendingFile>> find_remaining_entries(const dataset::Partition
     if (pending.reason() == PendingFile::OMITTED && repairs[&recorded] == Repair::kOtherFile) {
       entries.push_back(make_unrepaired_entry(pending));
     } else if (pending.file().has_digest() && !pending.is_acknowledged() &&
-               pending.reason() != PendingFile::DUPLICATED &&
                !unread_urls.contains(pending.file().url())) {
       contents.push_back(pending.file());
       read_entries.push_back(std::move(pending));

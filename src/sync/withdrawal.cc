@@ -8,6 +8,7 @@
 #include "console/console.h"
 #include "dataset/input_directories.h"
 #include "dataset/name_patterns.h"
+#include "dataset/pending_steps.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_holders.h"
 #include "dataset/transaction_recovery.h"
@@ -24,6 +25,9 @@ struct SelectedFile {
   HoldingFile file;
   bool is_moved = false;
 };
+
+// Each round but the first follows another writer's commit of a matching file.
+constexpr int kMaxRoundCount = 5;
 
 // By the source of each file's last row.
 using Selection = std::map<SourceKey, std::vector<SelectedFile>>;
@@ -64,8 +68,12 @@ Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions&
 // Decides which of the selected files take their sources with them.
 class WithdrawalPlanner {
  public:
-  WithdrawalPlanner(const dataset::Log& log, const WithdrawalOptions& options, Selection selection)
-      : snapshot_(log.get_snapshot()), options_(options), selection_(std::move(selection)) {}
+  WithdrawalPlanner(const dataset::Log& log, const WithdrawalOptions& options, Selection selection,
+                    std::set<std::string>& skipped_urls)
+      : snapshot_(log.get_snapshot()),
+        options_(options),
+        selection_(std::move(selection)),
+        skipped_urls_(skipped_urls) {}
 
   // Returns a target without withdrawals if no live source of `partition` is to leave.
   Result<PartitionTarget> make_target(const proto::Partition& partition,
@@ -131,7 +139,9 @@ class WithdrawalPlanner {
     if (std::ranges::any_of(options_.file_globs, is_url)) {
       return make_path_error(StatusCode::kInvalidArgument, url, "path={} {}", url, reason);
     }
-    console::print_notice(fmt::format("skipped path={}, which {}", url, reason));
+    if (skipped_urls_.insert(url).second) {
+      console::print_notice(fmt::format("skipped path={}, which {}", url, reason));
+    }
     return {};
   }
 
@@ -185,6 +195,7 @@ class WithdrawalPlanner {
   const proto::DatasetSnapshot& snapshot_;
   const WithdrawalOptions& options_;
   const Selection selection_;
+  std::set<std::string>& skipped_urls_;  // Each has had its notice.
 };
 
 // An expired partition has no output to rebuild.
@@ -216,16 +227,16 @@ Status check_withdrawn(const proto::DatasetSnapshot& snapshot, const PartitionTa
   return {};
 }
 
-}  // namespace
-
-Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
-                                        const ClusterOptions& cluster_options,
-                                        client::SignalStopSource& stop) {
-  RS_ASSIGN_OR_RETURN(dataset::Log log, dataset::Log::open(options.root_url));
-  if (!options.is_dry_run) RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log));
+// Adds the selected sources that `result` lacks, and returns the targets of the live ones.
+Result<std::vector<PartitionTarget>> plan_withdrawals(const dataset::Log& log,
+                                                      const WithdrawalOptions& options,
+                                                      std::set<std::string>& skipped_urls,
+                                                      WithdrawalResult& result) {
   RS_ASSIGN_OR_RETURN(Selection selection, select_files(log, options));
-  const WithdrawalPlanner planner(log, options, std::move(selection));
-  WithdrawalResult result;
+  for (const WithdrawnSource& source : result.sources) {
+    selection.erase(dataset::get_source_key(source.id));
+  }
+  const WithdrawalPlanner planner(log, options, std::move(selection), skipped_urls);
   std::vector<PartitionTarget> targets;
   for (const proto::Partition& partition : log.get_snapshot().partitions()) {
     RS_ASSIGN_OR_RETURN(PartitionTarget target, planner.make_target(partition, result.sources));
@@ -233,22 +244,77 @@ Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
     target.replaces_changed_files = options.replaces_changed_files;
     if (!target.withdrawals.empty()) targets.push_back(std::move(target));
   }
-  JobCluster cluster(cluster_options, options.root_url, stop);
+  return targets;
+}
+
+// Returns whether each has succeeded.
+bool run_withdrawals(dataset::Log& log, JobCluster& cluster,
+                     std::span<const PartitionTarget> targets, const std::stop_token& stop_token,
+                     SyncResult& result) {
+  bool has_succeeded = true;
   for (const PartitionTarget& target : targets) {
-    if (options.is_dry_run) break;
-    PartitionResult& partition = result.sync.partitions.emplace_back();
+    const auto earlier = std::ranges::find(result.partitions, target.name, &PartitionResult::name);
+    PartitionResult& partition =
+        earlier == result.partitions.end() ? result.partitions.emplace_back() : *earlier;
     partition.name = target.name;
     partition.is_requested = true;
     if (dataset::find_partition(log.get_snapshot(), target.name)->is_expired()) {
       partition.status = withdraw_expired_sources(log, target);
     } else if (partition.status = check_target_mounts(target, log.get_snapshot());
                partition.status.ok()) {
-      sync_partition(log, cluster, target, stop.get_token(), partition);
+      sync_partition(log, cluster, target, stop_token, partition);
     }
     partition.status.Update(check_withdrawn(log.get_snapshot(), target));
     partition.withdrawn_urls.clear();
+    has_succeeded &= partition.status.ok();
     if (partition.has_unknown_job) break;
   }
+  return has_succeeded;
+}
+
+// The next sync would sort them, although the command has named them.
+void add_late_file_warnings(const proto::DatasetSnapshot& snapshot,
+                            const WithdrawalOptions& options, std::vector<std::string>& warnings) {
+  dataset::PathMatcher matcher("--file", options.file_globs);
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    if (!dataset::matches_partition(options.partition_glob, partition.name())) continue;
+    for (const proto::PendingFile& entry : partition.pending_files()) {
+      if (entry.reason() != proto::PendingFile::LATE || !entry.message().empty() ||
+          !matcher.match_path(entry.file().url())) {
+        continue;
+      }
+      warnings.push_back(fmt::format(
+          "path={} matches --file, but is not sorted yet; to leave it out, run `{} --exclude {}`",
+          entry.file().url(), dataset::format_sync_command(options.root_url, partition),
+          quote_argument(escape_glob(entry.file().url()))));
+    }
+  }
+}
+
+}  // namespace
+
+Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
+                                        const ClusterOptions& cluster_options,
+                                        client::SignalStopSource& stop) {
+  RS_ASSIGN_OR_RETURN(dataset::Log log, dataset::Log::open(options.root_url));
+  if (!options.is_dry_run) RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log));
+  WithdrawalResult result;
+  std::set<std::string> skipped_urls;
+  RS_ASSIGN_OR_RETURN(auto targets, plan_withdrawals(log, options, skipped_urls, result));
+  JobCluster cluster(cluster_options, options.root_url, stop);
+  // A job for which the command waits may commit further files that match.
+  for (int round_count = 1; !targets.empty() && !options.is_dry_run; ++round_count) {
+    if (!run_withdrawals(log, cluster, targets, stop.get_token(), result.sync)) break;
+    auto next_targets = plan_withdrawals(log, options, skipped_urls, result);
+    if (!next_targets.ok() || (round_count == kMaxRoundCount && !next_targets->empty())) {
+      result.sync.partitions.back().status = make_error(
+          StatusCode::kUnavailable, "further files may match --file by now; repeat the command{}",
+          next_targets.ok() ? "" : ": " + get_message(next_targets.status()));
+      break;
+    }
+    targets = *std::move(next_targets);
+  }
+  add_late_file_warnings(log.get_snapshot(), options, result.sync.warnings);
   for (WithdrawnSource& source : result.sources) {
     const proto::Retraction* const retraction = dataset::find_retraction(
         *dataset::find_partition(log.get_snapshot(), source.partition), source.id);

@@ -25,18 +25,6 @@ def test_earlier_copy_of_the_log_revives_no_expired_night(cluster, storage):
         assert result.returncode != 0 or len(result.stdout) == records.size
 
 
-@mark_known_bug(682)
-def test_refused_name_keeps_no_other_late_file_pending(cluster):
-    dataset = Dataset(cluster)
-    dataset.deliver_file("night/a.dat")
-    dataset.run_sync()
-    dataset.deliver_file("night/b.dat")
-    dataset.deliver_file("night/c.dat.bak")
-    dataset.run_sync(expected_status=4)
-    with expect_bug():
-        assert dataset.get_file_url("night/b.dat") not in dataset.list_pending_urls()
-
-
 @mark_known_bug(741)
 def test_exports_of_two_nights_are_read_together_after_the_dataset_is_deleted(cluster, storage):
     dataset = Dataset(cluster)

@@ -84,8 +84,9 @@ def test_embedded_copy_of_a_source_of_release_1_3_is_pending(cluster):
 @mark_known_bug(785)
 def test_copy_of_an_absent_source_of_release_1_0_is_not_sorted(cluster):
     dataset, records = adopt_night(cluster, "1.0")
-    dataset.deliver_file("night/b.dat", records)
-    assert dataset.run_sync(expected_status=None).returncode in (0, 4)
-    content = dataset.run_read().stdout
+    dataset.deliver_file("other-night/b.dat", records)
+    assert dataset.run_sync("--partition", "other-night", expected_status=None).returncode in (0, 4)
+    record_count = dataset.run_read().stdout.count(records[0].tobytes())
+    assert record_count > 0
     with expect_bug():
-        assert len(content) == records.size
+        assert record_count == 1

@@ -2,6 +2,7 @@
 
 The control keeps the name.
 """
+# state: fixed
 
 import os
 

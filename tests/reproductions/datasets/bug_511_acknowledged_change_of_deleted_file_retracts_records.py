@@ -18,8 +18,8 @@ def check_behaviour(environment, is_control):
     environment.write_file("scans/2027-03-01/a.dat", make_records("second"))
     path = environment.write_file("scans/2027-03-02/a.dat", make_records("second"))
     run_sync()
-    environment.write_file("scans/2027-03-01/a.dat", make_records("first"))
-    run_sync("--changed-files", "replace")
+    first_path = environment.write_file("scans/2027-03-01/a.dat", make_records("first"))
+    run_sync("--changed-files", "replace", "--allow-overlap", first_path)  # It keeps both contents.
     if not is_control:
         environment.write_file(path, make_records("mistake"))
         run_sync(expected_statuses=[4])

@@ -21,7 +21,7 @@ def follow_steps(parent):
         dataset.write_file(2, "depot-2.dat.gz", other)
         copy_path = dataset.write_file(2, "depot-1-0301.dat.gz", copy)
         dataset.run_sync(expected_status=4)
-        if step not in dataset.get_problems():
+        if step not in (problems := dataset.get_problems()):
             continue
         if step == "withdraw":
             # "that file" can mean either one.
@@ -29,7 +29,10 @@ def follow_steps(parent):
                 dataset.run_dataset_command("withdraw", "--file", original_path)
         elif step == "acknowledge":
             dataset.run_dataset_command("acknowledge", "--file", copy_path)
-        result = dataset.run_sync(*([step, copy_path.name] if step.startswith("--") else []))
+        options = [step, copy_path.name] if step.startswith("--") else []
+        if step == "withdraw" and "&& rangesort dataset sync" in problems:
+            options = ["--allow-overlap", copy_path]  # The second command of that step.
+        result = dataset.run_sync(*options)
         extra_count, missing_count = dataset.compare_records(expected_records)
         observations.append(f"{step}: exit_status={result.returncode} extra_count={extra_count} "
                             f"missing_count={missing_count}")
