@@ -1,14 +1,26 @@
 # Bug 503: acknowledged missed night hides late file
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Acknowledgements and pending files
-
-Known issue: After a missed night, an unlisted directory or an absent file is acknowledged, files that arrive there later are neither sorted nor reported, and the night is `complete`.
-
 Found in release 2.0 by the model tester "dataset-leads".
+
+## Symptom
+
+After a missed night, an unlisted directory or an absent file is acknowledged, files that arrive there later are neither sorted nor reported, and the night is `complete`.
+
+## Cause
+
+An entry without a version matched any later content, so its acknowledgement never lapsed.
+
+## Fix
+
+Versions must be equal, and an entry without one has a hash of its listing.
+
+## Cost
+
+The optional member `listing_hash`. An acknowledgement of release 2.0 for a directory that still has files lapses once.
 
 ## Tests
 

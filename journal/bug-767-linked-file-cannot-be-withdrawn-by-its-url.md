@@ -1,14 +1,26 @@
 # Bug 767: linked file cannot be withdrawn by its URL
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Arguments and settings
-
-Known issue: An input file that is a symbolic link cannot be withdrawn or acknowledged by the URL that `dataset files` prints.
-
 Found in release 2.0 by the model tester "datasets".
+
+## Symptom
+
+An input file that is a symbolic link cannot be withdrawn or acknowledged by the URL that `dataset files` prints.
+
+## Cause
+
+`--file` resolved every link, but the log has a link below an input under its own path.
+
+## Fix
+
+`--file` takes the form of the path with the fewest resolved links that the log has. `move-input --from` uses the same forms.
+
+## Cost
+
+For a path with a link, the command reads the source tables once more.
 
 ## Tests
 

@@ -1,18 +1,26 @@
 # Bug 812: withdrawing one of three adopted copies hides the rest
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Adoption
-
-Known issue: Withdrawing one of three adopted copies of a file ends all warnings, and `read --strict` returns the other two.
-
 Found in release 2.0 by the model tester "operator".
+
+## Symptom
+
+Withdrawing one of three adopted copies of a file ends all warnings, and `read --strict` returns the other two.
 
 ## Cause
 
-`add_output` (`src/dataset/adoption_builder.cc`) records one `related_source`, and `src/sync/pending_update.cc` ends the entry once that is retracted, without looking for other live copies. `has_distinct_sources` (`output_selection.cc`) then turns off the reader's own check.
+The entry named one other source, and ended when that was retracted.
+
+## Fix
+
+The sync then looks for another live source with the file's records, and names that.
+
+## Cost
+
+Two searches of the source tables for each such entry.
 
 ## Tests
 

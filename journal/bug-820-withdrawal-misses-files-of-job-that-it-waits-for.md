@@ -1,18 +1,26 @@
 # Bug 820: withdrawal misses files of job that it waits for
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Interrupted corrections and withdrawals
-
-Known issue: A `dataset withdraw` that waits for a running sync exits with 0, but leaves the matching files that this sync adds.
-
 Found in release 2.0 by the model tester "core".
+
+## Symptom
+
+A `dataset withdraw` that waits for a running sync exits with 0, but leaves the matching files that this sync adds.
 
 ## Cause
 
-`sync/withdrawal.cc` matches `--file` once, before the wait. `check_withdrawn` checks only those sources, and `ignores_pending_files` hides the `late` entries that match.
+The command matched `--file` once, before it waited for another job.
+
+## Fix
+
+It matches again after its commits, until no live source is left. A matching file that is still `late` gives status 4.
+
+## Cost
+
+The files of the other job leave in a second version. The command reads the selected partitions' tables once more.
 
 ## Tests
 
