@@ -239,7 +239,9 @@ def check_versions(options: argparse.Namespace, month: Month,
                 for version, partition in commits))):
             assert digest == get_model(version)[partition], (version, partition)
         expected = sum_digests(get_model(last).values())
-        assert read_shards([options.binary, "read", month.directory / "closed"]) == expected
+        closed_urls = json.loads(run_command([options.binary, "read", month.directory / "closed",
+                                              "--list-outputs", "--json"]))["outputs"]
+        assert read_shards([options.binary, "read", *closed_urls]) == expected
         inserted, deleted = (read_shards([*read, "--since", middle, "--as-of", last,
                                           "--changes", kind]) for kind in ("insert", "delete"))
     assert add_digests(sum_digests([*get_model(middle).values(), inserted]), deleted,

@@ -1,14 +1,26 @@
 # Bug 610: change feed recipe skips the first night
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Change feed
-
-Known issue: The manual's recipe fails on its first use but still moves the tag `billed`, so those records are in no feed.
-
 Found in release 2.0 by the model tester "user".
+
+## Symptom
+
+The manual's recipe fails on its first use but still moves the tag `billed`, so those records are in no feed.
+
+## Cause
+
+The recipe lacked a first tag and `pipefail`, and moved the tag whatever had happened.
+
+## Fix
+
+It tags version 0 once, and joins its commands with `&&` under `pipefail`.
+
+## Cost
+
+None.
 
 ## Tests
 

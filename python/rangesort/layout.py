@@ -46,7 +46,7 @@ class Field:
             return f"S{self.length}"
         return f"{'<' if self.type.endswith('-le') else '>'}{self.type[0]}{self.length}"
 
-    def format_value(self, value: FieldValue) -> str:
+    def format_value(self, value: FieldValue, is_prefix: bool) -> str:
         if isinstance(value, (bytes, str)) == (self.is_native or self.is_decimal):
             raise TypeError(f"field={self.name}: value={value!r} is not of type={self.type}")
         if not isinstance(value, (bytes, str)):
@@ -55,17 +55,22 @@ class Field:
             return f"{value:f}" if isinstance(value, decimal.Decimal) else str(
                 operator.index(cast(int, value)))
         content = value.encode() if isinstance(value, str) else value
+        # NumPy has dropped the final NUL bytes of a binary id, for which spaces are no padding.
+        if isinstance(value, bytes) and not is_prefix and min(value, default=0) < ord(" "):
+            content = value.ljust(self.length, b"\0")
         # Hex suits every value, but text is easier to read in a message.
         if not content or (content.isalnum() and not content.startswith(b"0x")):
             return content.decode()
         return f"0x{content.hex()}"
 
 
-def format_key(fields: Sequence[Field], key: Key) -> str:
+def format_key(fields: Sequence[Field], key: Key, is_prefix: bool) -> str:
+    """With `is_prefix`, the last value is only the start of its field."""
     values = key if isinstance(key, tuple) else (key,)
     if len(values) > len(fields):
         raise ValueError(f"key={key!r} has more values than field_count={len(fields)}")
-    text = ",".join(field.format_value(value) for field, value in zip(fields, values))
+    text = ",".join(field.format_value(value, is_prefix and number == len(values))
+                    for number, (field, value) in enumerate(zip(fields, values), 1))
     if not text:
         raise ValueError(f"key={key!r} is empty")
     return text

@@ -3,6 +3,7 @@
 import codecs
 import dataclasses
 import functools
+import io
 import itertools
 import operator
 import os
@@ -65,7 +66,7 @@ def find_outputs(glob: Url, *, partition: str | None = None,
     for match in events["outputs"]:
         urls.append(url := _FoundUrl(decode_text(match["url"])))
         url.pinned_url = decode_text(match["pinned_url"])
-        url.is_shardable = events["is_shardable"] or url.pinned_url == url
+        url.is_shardable = events["is_shardable"]
     return list(urls)
 
 
@@ -74,8 +75,8 @@ class SortedOutput:
     `s3://bucket/prefix`. The keyword arguments are its options of the same names.
 
     Every read returns the outputs and the dataset version that were selected here. Other processes
-    may select others, so a shard of a dataset or of a glob needs `as_of`, or a SortedOutput of the
-    same `pinned_urls`. docs/billing.md lists the exceptions and the warnings.
+    may select others, so a shard needs a SortedOutput of the same `pinned_urls`, or in a dataset
+    `as_of`. docs/billing.md lists the exceptions and the warnings.
 
     With `since`, the reads return only the records that were inserted or deleted after that
     version. They then take `changes`, "insert" or "delete", or return the column `_change`.
@@ -100,15 +101,12 @@ class SortedOutput:
                                        duplicate_records=duplicate_records)
         events = _list_outputs(
             read_options + _format_options(duplicate_files=duplicate_files, partition=partition,
-                                           as_of=as_of, since=since), [url, *more_urls], strict)
+                                           as_of=as_of, since=since, shard_version=shard_version,
+                                           shard=None if shard_version is None else "0/1"),
+            [url, *more_urls], strict)
         self._pinned_urls = [decode_text(output["pinned_url"]) for output in events["outputs"]]
         self.since: int | None = events.get("since_version")
         self._options = read_options + _format_options(since=self.since)
-        # Pinned URLs do not name the outputs of another version.
-        self._shard_arguments = None if shard_version is None else (
-            _format_options(partition=partition, as_of=events["version"],
-                            shard_version=shard_version),
-            [_make_absolute(item) for item in (url, *more_urls)])
         self.url = os.fsdecode(url).partition("#job_id=")[0]
         self.manifests = tuple(convert_manifest(output["manifest"]) for output in events["outputs"])
         # None unless the outputs are of exactly one dataset.
@@ -129,7 +127,7 @@ class SortedOutput:
 
     @property
     def pinned_urls(self) -> list[str]:
-        """URLs that open exactly these outputs, or raise an exception."""
+        """URLs that open exactly these outputs, with `since` and `shard_version`, or raise."""
         return list(self._pinned_urls)
 
     @property
@@ -151,11 +149,12 @@ class SortedOutput:
         """Yields, in order, the records that meet all given conditions.
 
         `from_key` is inclusive and `to_key` exclusive. `key` equals the leading key fields. A short
-        value matches that value padded with spaces or NUL bytes; the last one is a prefix instead,
-        except in `key` and `key_list`, which has any number of such keys. `shard` is (index,
-        count): one of `count` consecutive parts of the selected records, which never divide a
-        value of the first key field. Raises DataLossError at once if a needed file is missing or
-        has the wrong size, and instead of yielding a record of a corrupt block.
+        value matches that value padded with spaces or NUL bytes, but binary `bytes` only with the
+        latter; the last one is a prefix instead, except in `key` and `key_list`, which has any
+        number of such keys. `shard` is (index, count): one of `count` consecutive parts of the
+        selected records, which never divide a value of the first key field. Raises DataLossError at
+        once if a needed file is missing or has the wrong size, and instead of yielding a record of
+        a corrupt block.
 
         A text record has its terminator, and the header is no record. Its key values are compared
         by type, and only `prefix` takes the start of a text. None in a tuple is null.
@@ -277,7 +276,7 @@ class SortedOutput:
         for name, value in {"from": selection.from_key, "to": selection.to_key,
                             "prefix": selection.prefix, "key": selection.key}.items():
             if value is not None:
-                text = self._format_key(value)
+                text = self._format_key(value, is_prefix=name != "key")
                 options += [f"--{name}={text}"] if text else [f"--{name}", ""]
         if selection.shard is not None:
             index, count = map(operator.index, selection.shard)
@@ -285,7 +284,7 @@ class SortedOutput:
                 raise ValueError(
                     f"shard={selection.shard}: url={self.url} may select other outputs for another "
                     "shard: open it once, and read every shard from "
-                    "SortedOutput(*output.pinned_urls), or give all the same `as_of`")
+                    "SortedOutput(*output.pinned_urls), or in a dataset give all the same `as_of`")
             options.append(f"--shard={index}/{count}")
         return options
 
@@ -298,10 +297,10 @@ class SortedOutput:
         # The program drops one byte order mark, which must not be a key's.
         return codecs.BOM_UTF8 + os.fsencode("".join(f"{line}\n" for line in lines))
 
-    def _format_key(self, key: Key) -> str:
+    def _format_key(self, key: Key, is_prefix: bool = False) -> str:
         if self._text:
             return self._text.format_key(key)
-        return format_key(self._key_fields, cast(FixedKey, key))  # It checks the types.
+        return format_key(self._key_fields, cast(FixedKey, key), is_prefix)  # Checks the types.
 
     def _start_read(self, selection: _Selection, options: Sequence[str] = (),
                     marks_changes: bool = False) -> tuple[dict[str, Any], Iterator[bytes]]:
@@ -309,14 +308,10 @@ class SortedOutput:
         options = ["--duplicate-files=keep", "--no-warnings", "--pad-hex", "--no-header",
                    "--splice-output", *self._options, *self._format_selection(selection), *options,
                    *(["--mark-changes"] if marks_changes else [])]
-        urls = self._pinned_urls
-        if self._shard_arguments and selection.shard is not None:
-            shard_options, urls = self._shard_arguments
-            options += shard_options
         if selection.key_list is None:
-            process = ReadProcess(options, urls)
+            process = ReadProcess(options, self._pinned_urls)
         else:
-            process = ReadProcess([*options, "--key-list=-"], urls,
+            process = ReadProcess([*options, "--key-list=-"], self._pinned_urls,
                                   self._format_key_list(selection.key_list))
         unit_size = 1 if self._text else self._record_size + CHANGE_BYTES * marks_changes
         try:
@@ -332,15 +327,10 @@ def _format_options(**values: object) -> list[str]:
 
 
 def _list_keys(key_list: Iterable[Key]) -> list[Key]:
-    if isinstance(key_list, (str, bytes, os.PathLike)):
-        raise TypeError(f"key_list={key_list!r} must be an iterable of keys")
+    # A file yields lines with their terminators, and a data frame the names of its columns.
+    if isinstance(key_list, (str, bytes, os.PathLike, io.IOBase)) or hasattr(key_list, "columns"):
+        raise TypeError(f"key_list of type={type(key_list).__name__} must be an iterable of keys")
     return list(key_list)
-
-
-def _make_absolute(url: Url) -> str:
-    """The working directory may change before a read."""
-    text = os.fsdecode(url)
-    return text if "://" in text else os.path.abspath(os.path.expanduser(text))
 
 
 def _list_outputs(options: list[str], urls: Sequence[Url], strict: bool = False) -> dict[str, Any]:

@@ -155,8 +155,12 @@ Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
     RS_RETURN_IF_ERROR(OptionSet(parser).apply_config_file(options.config_file));
   }
   if (!options.connection_config_file.empty()) {
-    RS_RETURN_IF_ERROR(OptionSet(parser).apply_config_file(
-        options.connection_config_file, {"coordinator", "connect-timeout", "secret-file"}));
+    std::set<std::string> keys = {"coordinator", "connect-timeout", "secret-file"};
+    // These decide which records an export has.
+    for (const std::string key : {"unique", "keep", "duplicate-records"}) {
+      if (parser.get_option_no_throw("--" + key) != nullptr) keys.insert(key);
+    }
+    RS_RETURN_IF_ERROR(OptionSet(parser).apply_config_file(options.connection_config_file, keys));
   }
   apply_defaults(options);
   if (parser.get_option_no_throw("--memory") != nullptr) {

@@ -218,8 +218,8 @@ CLI::Option* declare_worker_resources(OptionSet& set, CommandOptions& options,
 
 void declare_connection_config(OptionSet& set, CommandOptions& options) {
   set.add_string({"--config", "FILE.toml",
-                  "A job's options; only coordinator, connect-timeout\n"
-                  "and secret-file are used"},
+                  "A job's options; only coordinator, connect-timeout,\n"
+                  "secret-file and an export's deduplication are used"},
                  options.connection_config_file);
 }
 

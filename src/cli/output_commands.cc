@@ -60,11 +60,7 @@ Result<output::OutputReader> open_outputs(client::OutputUrls& urls, const Comman
 Status print_pinned_urls(const client::OutputUrls& outputs, const output::OutputReader* reader,
                          const CommandOptions& options) {
   RS_RETURN_IF_ERROR(StatusEvents(options.read.status_descriptor).write_outputs(outputs, reader));
-  std::vector<std::string> urls;
-  for (const client::ResolvedOutput& output : outputs.get_outputs()) {
-    urls.push_back(client::format_pinned_url(
-        output, reader == nullptr ? nullptr : &reader->get_outputs()[urls.size()].manifest));
-  }
+  const std::vector<std::string> urls = outputs.format_pinned_urls(reader);
   if (options.client.json) {
     console::print_json({{"outputs", urls}});
     return absl::OkStatus();
@@ -184,25 +180,36 @@ Result<std::vector<sort::KeyField>> choose_columns(const output::OutputReader& r
   return output::parse_columns(specification, reader.get_format().get_layout());
 }
 
-// Replaces the shard by its keys in the version that decides them.
-Status resolve_shard(const client::OutputUrls& urls, const output::OutputFormat& format,
-                     const CommandOptions& options, output::RecordSelection& selection) {
-  const dataset::OutputSelection* const dataset = urls.get_only_dataset();
-  if (dataset == nullptr) {
-    return absl::InvalidArgumentError("--shard-version needs outputs of exactly one dataset");
+// Returns all outputs of `format` in `version`, whichever of them the read selects.
+Result<output::OutputReader> open_shard_version(const std::string& root_url, uint64_t version,
+                                                const output::OutputFormat& format) {
+  RS_ASSIGN_OR_RETURN(client::OutputUrls urls, client::OutputUrls::resolve_root(root_url, version));
+  RS_ASSIGN_OR_RETURN(auto outputs, urls.read_manifests());
+  std::erase_if(outputs, [&](const output::OutputReader::Output& output) {
+    const Result<output::OutputFormat> other_format = output::OutputFormat::parse(output.manifest);
+    return other_format.ok() && !format.can_merge_with(*other_format);
+  });
+  if (!outputs.empty()) return output::OutputReader::create(std::move(outputs));
+  return make_error(StatusCode::kInvalidArgument,
+                    "--shard-version {} has no output with the key and format of this read",
+                    version);
+}
+
+// Replaces the shard by its keys. Those of --shard-version depend on nothing else that is selected.
+Status resolve_shard(client::OutputUrls& urls, const output::OutputFormat& format,
+                     output::RecordSelection& selection) {
+  Result<text::KeyInterval> keys;
+  if (const std::optional<uint64_t> version = urls.get_shard_version()) {
+    RS_ASSIGN_OR_RETURN(
+        const auto reader,
+        open_shard_version(urls.get_only_dataset()->get_log().get_root_url(), *version, format));
+    keys = reader.find_shard_keys({.shard = selection.shard});
+  } else {
+    RS_ASSIGN_OR_RETURN(auto outputs, urls.read_manifests());
+    RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::create(std::move(outputs)));
+    keys = reader.find_shard_keys(selection);
   }
-  RS_ASSIGN_OR_RETURN(
-      client::OutputUrls deciding_urls,
-      client::OutputUrls::resolve(
-          {options.read.urls, options.dataset.partition_glob,
-           options.read.shard_version.value_or(dataset->get_snapshot().version())}));
-  RS_ASSIGN_OR_RETURN(auto outputs, deciding_urls.read_manifests());
-  RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::create(std::move(outputs)));
-  if (!format.can_merge_with(reader.get_format())) {
-    return absl::InvalidArgumentError("the outputs of --shard-version have another key or format");
-  }
-  Result<text::KeyInterval> keys = reader.find_shard_keys(selection);
-  RS_RETURN_IF_ERROR(deciding_urls.explain_error(keys.status()));
+  RS_RETURN_IF_ERROR(urls.explain_error(keys.status()));
   selection.key_interval = *std::move(keys);
   selection.shard.reset();
   return {};
@@ -249,7 +256,7 @@ Result<std::optional<output::DuplicateRule>> parse_duplicate_rule(
 }
 
 // With `feed`, `reader` only describes its changes.
-Status print_records(const client::OutputUrls& urls, const output::OutputReader& reader,
+Status print_records(client::OutputUrls& urls, const output::OutputReader& reader,
                      const client::ChangeFeed* feed, const CommandOptions& options,
                      bool& has_json_error) {
   const ReadOptions& read = options.read;
@@ -263,8 +270,8 @@ Status print_records(const client::OutputUrls& urls, const output::OutputReader&
     RS_ASSIGN_OR_RETURN(key_list, read_key_list(read.key_list_file, format, selection.hex_padding));
     selection.key_list = &*key_list;
   }
-  if (selection.shard && (feed != nullptr || read.shard_version)) {
-    RS_RETURN_IF_ERROR(resolve_shard(urls, format, options, selection));
+  if (selection.shard && (feed != nullptr || urls.get_shard_version())) {
+    RS_RETURN_IF_ERROR(resolve_shard(urls, format, selection));
   }
   RS_RETURN_IF_ERROR(inject_fault("read.before_records"));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
@@ -277,8 +284,8 @@ Status print_records(const client::OutputUrls& urls, const output::OutputReader&
 }
 
 // Sets `has_json_error` once standard output has the returned error.
-Status read_outputs(const CommandOptions& options, bool& has_json_error) {
-  const ReadOptions& read = options.read;
+Status read_outputs(CommandOptions options, bool& has_json_error) {
+  ReadOptions& read = options.read;
   if (read.row_format && options.client.json) {
     return make_error(StatusCode::kInvalidArgument,
                       "--json excludes --format csv and --format jsonl");
@@ -290,7 +297,14 @@ Status read_outputs(const CommandOptions& options, bool& has_json_error) {
   RS_ASSIGN_OR_RETURN(client::OutputUrls urls,
                       client::OutputUrls::resolve(
                           {read.urls, options.dataset.partition_glob, options.dataset.version}));
+  RS_RETURN_IF_ERROR(urls.pin_versions(read.since_version, read.shard_version));
+  read.since_version = urls.get_since_version();
+  if (read.change_kind && !read.since_version) {
+    return absl::InvalidArgumentError("--changes requires --since");
+  }
   if (read.lists_only_matches) {
+    // Unlike a glob's match, a name may lead to nothing.
+    if (urls.has_only_named_outputs()) RS_RETURN_IF_ERROR(urls.read_manifests().status());
     RS_RETURN_IF_ERROR(urls.find_unlogged_outputs());
     RS_RETURN_IF_ERROR(report_warnings(urls.list_omissions(), options));
     return print_pinned_urls(urls, nullptr, options);
@@ -299,11 +313,10 @@ Status read_outputs(const CommandOptions& options, bool& has_json_error) {
     RS_RETURN_IF_ERROR(urls.check_shardable());
   }
   std::optional<client::ChangeFeed> feed;
-  if (read.since_version) {
-    RS_ASSIGN_OR_RETURN(
-        feed, client::ChangeFeed::open(urls, *read.since_version, get_memory_bytes(options)));
-    RS_RETURN_IF_ERROR(
-        StatusEvents(read.status_descriptor).write_since_version(feed->get_since_version()));
+  if (const std::optional<uint64_t> since_version = urls.get_since_version()) {
+    RS_ASSIGN_OR_RETURN(feed,
+                        client::ChangeFeed::open(urls, *since_version, get_memory_bytes(options)));
+    RS_RETURN_IF_ERROR(StatusEvents(read.status_descriptor).write_since_version(*since_version));
   }
   // If the log shows that no file is in two outputs, a feed needs no other manifests.
   if (feed && !read.lists_outputs && urls.get_only_dataset()->has_distinct_sources()) {

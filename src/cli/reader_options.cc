@@ -34,8 +34,7 @@ CLI::Option* declare_change_feed(OptionSet& set, ReadOptions& read) {
       {"--since", "VERSION", "Only the records inserted or deleted after this version or tag"},
       read.since_version, dataset::parse_version_name);
   set.add_value({"--changes", "insert|delete", "With --since: only this kind, also as raw records"},
-                read.change_kind, parse_change_kind)
-      ->needs(since);
+                read.change_kind, parse_change_kind);
   return since;
 }
 
@@ -143,9 +142,9 @@ void declare_read(OptionSet& set, CommandOptions& options) {
   CLI::Option* const shard = set.add_value(
       {"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
       selection.shard, parse_shard);
-  set.add_value(
-         {"--shard-version", "VERSION", "Divide the keys as in this version (default: --as-of)"},
-         options.read.shard_version, dataset::parse_version_name)
+  set.add_value({"--shard-version", "VERSION",
+                 "Divide the keys as a read of this version's whole root does"},
+                options.read.shard_version, dataset::parse_version_name)
       ->needs(shard);
   CLI::Option* const list_outputs =
       set.add_flag("--list-outputs", "Only print the outputs' pinned URLs, to pass to all shards",

@@ -71,13 +71,13 @@ Status StatusEvents::write_syntax(const text::RecordSyntax& syntax) const {
 Status StatusEvents::write_outputs(const client::OutputUrls& urls,
                                    const output::OutputReader* reader) const {
   if (!descriptor_) return {};
+  const std::vector<std::string> pinned_urls = urls.format_pinned_urls(reader);
   Json values = Json::array();
   for (const client::ResolvedOutput& output : urls.get_outputs()) {
     const output::Manifest* manifest =
         reader == nullptr ? nullptr : &reader->get_outputs()[values.size()].manifest;
-    values.push_back(
-        {{"url", output::encode_bytes(output.url)},
-         {"pinned_url", output::encode_bytes(client::format_pinned_url(output, manifest))}});
+    values.push_back({{"url", output::encode_bytes(output.url)},
+                      {"pinned_url", output::encode_bytes(pinned_urls[values.size()])}});
     if (manifest != nullptr) {
       values.back()["manifest"] = Json::parse(output::serialize_manifest(*manifest));
     }

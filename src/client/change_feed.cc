@@ -27,6 +27,8 @@ class OutputList {
     }
   }
 
+  const dataset::SelectedOutputs& get_members() const { return members_; }
+
   Result<std::vector<OutputReader::Output>> read_manifests() && {
     RS_RETURN_IF_ERROR(selection_.explain_error(run_in_parallel(
         members_.size(), output::kOutputConcurrency, [&](size_t index, size_t) -> Status {
@@ -49,9 +51,6 @@ const proto::Partition& get_partition(const OutputSelection& selection, const st
 
 Status check_whole_partitions(const OutputUrls& urls) {
   const OutputSelection* const selection = urls.get_only_dataset();
-  if (selection == nullptr) {
-    return absl::InvalidArgumentError("--since needs the partitions of exactly one dataset");
-  }
   size_t output_count = 0;
   for (const proto::Partition* partition : selection->list_partitions()) {
     output_count += partition->outputs_size();
@@ -66,7 +65,6 @@ Status check_whole_partitions(const OutputUrls& urls) {
 std::vector<std::string> list_expiry_warnings(const OutputSelection& earlier,
                                               const OutputSelection& later) {
   std::vector<std::string> warnings;
-  if (!later.has_selected_root()) return warnings;
   for (const proto::Partition& partition : later.get_snapshot().partitions()) {
     const proto::Partition& former = get_partition(earlier, partition.name());
     if (partition.is_expired() && !former.is_expired() &&
@@ -92,8 +90,7 @@ Result<OutputReader::Output> read_first_output(const OutputUrls& urls) {
 
 }  // namespace
 
-Result<ChangeFeed> ChangeFeed::open(const OutputUrls& urls, const dataset::VersionName& since,
-                                    uint64_t memory_bytes) {
+Result<ChangeFeed> ChangeFeed::open(const OutputUrls& urls, uint64_t since, uint64_t memory_bytes) {
   RS_RETURN_IF_ERROR(check_whole_partitions(urls));
   const OutputSelection& later = *urls.get_only_dataset();
   RS_ASSIGN_OR_RETURN(OutputSelection earlier, OutputSelection::open(later.get_log(), since));
@@ -102,15 +99,22 @@ Result<ChangeFeed> ChangeFeed::open(const OutputUrls& urls, const dataset::Versi
                       "--since is version={}, which is after version={} of --as-of",
                       earlier.get_snapshot().version(), later.get_snapshot().version());
   }
+  // A feed from a vacuumed version fails at once, and not only at the first correction. No vacuum
+  // releases an output of a tagged version, but a rebuild replaces one that was deleted.
+  const bool is_tagged =
+      std::ranges::count(later.get_log().get_snapshot().tags(), since, &proto::Tag::version) > 0;
   OutputList earlier_list(earlier);
   OutputList later_list(later);
   for (const proto::Partition* partition : later.list_partitions()) {
     if (partition->is_expired()) continue;
     const proto::Partition& former = get_partition(earlier, partition->name());
-    RS_RETURN_IF_ERROR(earlier.select_partition(partition->name()).status());
+    if (!is_tagged) RS_RETURN_IF_ERROR(earlier.select_partition(partition->name()).status());
     if (!dataset::has_changed_sources(former, *partition)) continue;
     earlier_list.add_changed_outputs(former, *partition);
     later_list.add_changed_outputs(*partition, former);
+  }
+  for (const dataset::SelectedOutput& member : earlier_list.get_members()) {
+    RS_RETURN_IF_ERROR(earlier.select_path(member.entry->path()).status());
   }
   RS_ASSIGN_OR_RETURN(auto earlier_outputs, std::move(earlier_list).read_manifests());
   RS_ASSIGN_OR_RETURN(auto later_outputs, std::move(later_list).read_manifests());
@@ -121,7 +125,7 @@ Result<ChangeFeed> ChangeFeed::open(const OutputUrls& urls, const dataset::Versi
   RS_ASSIGN_OR_RETURN(OutputReader description, OutputReader::create(std::move(all_outputs)));
 
   ChangeFeed feed(std::move(earlier), std::move(description));
-  feed.warnings_ = list_expiry_warnings(feed.earlier_version_, later);
+  if (urls.has_selected_root()) feed.warnings_ = list_expiry_warnings(feed.earlier_version_, later);
   if (!earlier_outputs.empty() && !later_outputs.empty()) memory_bytes /= 2;
   if (!earlier_outputs.empty()) {
     RS_ASSIGN_OR_RETURN(feed.earlier_,

@@ -16,11 +16,9 @@ class ChangeFeed {
  public:
   // `urls`, which must outlive the feed, select the partitions and the later version. Reads the
   // manifests of the changed outputs, and of one more. Returns kInvalidArgument unless `urls` are
-  // whole partitions of one dataset, and kFailedPrecondition if `since` has been vacuumed.
-  static Result<ChangeFeed> open(const OutputUrls& urls, const dataset::VersionName& since,
-                                 uint64_t memory_bytes);
-
-  uint64_t get_since_version() const { return earlier_version_.get_snapshot().version(); }
+  // whole partitions, and kFailedPrecondition if `since` has been vacuumed. Requires: all outputs
+  // are of one dataset.
+  static Result<ChangeFeed> open(const OutputUrls& urls, uint64_t since, uint64_t memory_bytes);
 
   // Has the format and the columns of the changes, also if there are none.
   const output::OutputReader& get_description() const { return description_; }

@@ -46,10 +46,6 @@ std::optional<std::string> get_relative_glob(const std::string& glob, const std:
   return glob.substr(std::min(offset, glob.size()));
 }
 
-std::string describe_unlogged_output(const std::string& root_url) {
-  return fmt::format("dataset={} has not committed it; run `dataset sync`, or move it", root_url);
-}
-
 std::string describe_omission(const GlobMatch& match) {
   if (match.is_hidden) return "a glob skips names that start with '_', so name it";
   if (match.staging_url.empty()) return "";
@@ -73,6 +69,28 @@ Result<output::OutputReader::Output> read_standalone_manifest(const ResolvedOutp
       is_late_output_url(output.url) || std::ranges::any_of(output.link_urls, is_late_output_url)};
 }
 
+output::PinnedUrl make_pinned_url(const ResolvedOutput& output, const output::Manifest* manifest) {
+  if (output.dataset != nullptr && !output.has_standalone_pin) {
+    return {output.url, output.pin, output.dataset->get_snapshot().version()};
+  }
+  const std::string pin =
+      manifest == nullptr ? output.pin : format_pin(manifest->job_id, manifest->commit_unix_ms);
+  // The name shows that it is a late output, which must not move the boundaries of shards.
+  const auto late_link = std::ranges::find_if(output.link_urls, is_late_output_url);
+  return {late_link == output.link_urls.end() ? output.url : *late_link, pin};
+}
+
+Status agree_on_version(std::string_view option_name, std::optional<uint64_t> version,
+                        std::optional<uint64_t>& pinned_version) {
+  if (version && pinned_version && version != pinned_version) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "a URL is pinned to {0} {1}, which contradicts {0} {2}", option_name,
+                      *pinned_version, *version);
+  }
+  if (version) pinned_version = version;
+  return {};
+}
+
 }  // namespace
 
 Result<OutputUrls> OutputUrls::resolve(const OutputQuery& query) {
@@ -92,6 +110,14 @@ Result<OutputUrls> OutputUrls::resolve(const OutputQuery& query) {
   return urls;
 }
 
+Result<OutputUrls> OutputUrls::resolve_root(const std::string& root_url, uint64_t version) {
+  OutputUrls urls;
+  RS_ASSIGN_OR_RETURN(dataset::OutputSelection* const selection,
+                      urls.resolver_.open_dataset(root_url, version));
+  RS_RETURN_IF_ERROR(urls.add_root({.version = version}, *selection));
+  return urls;
+}
+
 const dataset::OutputSelection* OutputUrls::get_only_dataset() const {
   const dataset::OutputSelection* first = outputs_.at(0).dataset;
   const bool has_other = std::ranges::any_of(
@@ -99,41 +125,100 @@ const dataset::OutputSelection* OutputUrls::get_only_dataset() const {
   return has_other ? nullptr : first;
 }
 
-Status OutputUrls::find_unlogged_outputs() {
-  for (const auto& [root_url, selection] : resolver_.get_datasets()) {
-    RS_ASSIGN_OR_RETURN(const std::vector<std::string> urls, selection.find_unlogged_urls());
-    for (const std::string& url : urls) omissions_[url] = describe_unlogged_output(root_url);
-  }
-  return {};
+Status OutputUrls::pin_versions(const std::optional<dataset::VersionName>& since_version,
+                                const std::optional<dataset::VersionName>& shard_version) {
+  const auto pin_version = [&](std::string_view option_name,
+                               const std::optional<dataset::VersionName>& name,
+                               std::optional<uint64_t>& pinned_version) -> Status {
+    if (!name && !pinned_version) return {};
+    const dataset::OutputSelection* const selection = get_only_dataset();
+    if (selection == nullptr) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} needs the partitions of exactly one dataset", option_name);
+    }
+    if (!name) return {};
+    RS_ASSIGN_OR_RETURN(const uint64_t number,
+                        dataset::resolve_version(selection->get_log(), name));
+    return agree_on_version(option_name, number, pinned_version);
+  };
+  RS_RETURN_IF_ERROR(pin_version("--since", since_version, inherited_.since_version));
+  return pin_version("--shard-version", shard_version, inherited_.shard_version);
 }
 
-std::vector<std::string> OutputUrls::list_omissions() const {
+bool OutputUrls::has_selected_root() const {
+  const dataset::OutputSelection* const selection = get_only_dataset();
+  return selection != nullptr && (inherited_.is_root || selection->has_selected_root());
+}
+
+std::vector<std::string> OutputUrls::format_pinned_urls(const output::OutputReader* reader) const {
+  output::PinnedSelection selection = inherited_;
+  selection.is_root =
+      has_selected_root() && std::ranges::any_of(get_only_dataset()->get_snapshot().partitions(),
+                                                 &proto::Partition::is_expired);
+  std::set<std::string> subjects;
+  for (const dataset::SelectionWarning& warning : list_selection_warnings()) {
+    if (warning.is_omission) subjects.insert(warning.subject);
+  }
+  if (selection.omission_count == 0 && !subjects.empty()) {
+    selection.omission_count = subjects.size();
+    selection.first_omission = *subjects.begin();
+  }
+  std::vector<std::string> urls;
+  for (const ResolvedOutput& output : outputs_) {
+    output::PinnedUrl url = make_pinned_url(
+        output, reader == nullptr ? nullptr : &reader->get_outputs()[urls.size()].manifest);
+    url.selection = selection;
+    urls.push_back(output::join_pinned_url(url));
+  }
+  return urls;
+}
+
+std::vector<dataset::SelectionWarning> OutputUrls::list_selection_warnings() const {
+  std::vector<dataset::SelectionWarning> warnings;
+  for (const auto& [url, warning] : glob_omissions_) warnings.push_back(warning);
+  for (const auto& [root_url, selection] : resolver_.get_datasets()) {
+    for (dataset::SelectionWarning& warning : selection.list_warnings()) {
+      if (!glob_omissions_.contains(warning.output_url)) warnings.push_back(std::move(warning));
+    }
+  }
   std::set<std::string> named_urls;
   for (const ResolvedOutput& output : outputs_) {
     named_urls.insert(output.url);
     named_urls.insert(output.link_urls.begin(), output.link_urls.end());
   }
-  std::vector<std::string> warnings;
-  for (const auto& [url, cause] : omissions_) {
-    if (named_urls.contains(url)) continue;
-    warnings.push_back(fmt::format("output={} is left out: {}", url, cause));
-  }
-  for (const auto& [root_url, selection] : resolver_.get_datasets()) {
-    std::ranges::move(selection.list_warnings(/*has_outputs=*/false), std::back_inserter(warnings));
-  }
+  std::erase_if(warnings,
+                [&](const auto& warning) { return named_urls.contains(warning.output_url); });
   return warnings;
+}
+
+std::vector<std::string> OutputUrls::list_omissions() const {
+  std::vector<std::string> messages;
+  if (inherited_.omission_count > 0) messages.push_back(inherited_.describe_omissions());
+  for (dataset::SelectionWarning& warning : list_selection_warnings()) {
+    if (warning.is_omission) messages.push_back(std::move(warning.message));
+  }
+  return messages;
 }
 
 std::vector<std::string> OutputUrls::list_warnings() const {
-  std::vector<std::string> warnings = list_omissions();
-  for (const auto& [root_url, selection] : resolver_.get_datasets()) {
-    std::ranges::move(selection.list_warnings(/*has_outputs=*/true), std::back_inserter(warnings));
+  std::vector<std::string> messages = list_omissions();
+  for (dataset::SelectionWarning& warning : list_selection_warnings()) {
+    if (!warning.is_omission) messages.push_back(std::move(warning.message));
   }
-  warnings.insert(warnings.end(), copy_warnings_.begin(), copy_warnings_.end());
-  return warnings;
+  messages.insert(messages.end(), copy_warnings_.begin(), copy_warnings_.end());
+  return messages;
 }
 
-Status OutputUrls::check_shardable() const { return shard_refusal_; }
+Status OutputUrls::check_shardable() const {
+  RS_RETURN_IF_ERROR(shard_refusal_);
+  const auto unpinned = std::ranges::find(outputs_, "", &ResolvedOutput::pin);
+  if (unpinned == outputs_.end()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "--shard needs the same outputs in every shard, but output={} is not pinned, "
+                    "and may have been sorted again since an earlier shard: run this `read` once "
+                    "with --list-outputs, and pass those URLs to all shards",
+                    unpinned->url);
+}
 
 Result<std::vector<output::OutputReader::Output>> OutputUrls::read_manifests() {
   std::vector<output::OutputReader::Output> manifests(outputs_.size());
@@ -142,10 +227,10 @@ Result<std::vector<output::OutputReader::Output>> OutputUrls::read_manifests() {
     const ResolvedOutput& output = outputs_[index];
     if (output.dataset != nullptr) {
       RS_ASSIGN_OR_RETURN(auto manifest, output.dataset->read_manifest(output.member));
-      manifests[index] = {
-          output.url, std::move(manifest),
-          output.has_standalone_pin ? is_late_output_url(output.url) : output.member.is_late(),
-          dataset::make_live_filter(*output.member.entry)};
+      manifests[index] = {output.url, std::move(manifest),
+                          output.has_standalone_pin ? is_late_output_url(output.url)
+                                                    : !output.member.decides_shards(),
+                          dataset::make_live_filter(*output.member.entry)};
       return {};
     }
     RS_ASSIGN_OR_RETURN(manifests[index], read_standalone_manifest(output));
@@ -168,8 +253,20 @@ Status OutputUrls::explain_error(const Status& error) const {
   return status;
 }
 
+Status OutputUrls::inherit_selection(const output::PinnedSelection& selection) {
+  inherited_.is_root |= selection.is_root;
+  if (selection.omission_count > inherited_.omission_count) {
+    inherited_.omission_count = selection.omission_count;
+    inherited_.first_omission = selection.first_omission;
+  }
+  RS_RETURN_IF_ERROR(
+      agree_on_version("--since", selection.since_version, inherited_.since_version));
+  return agree_on_version("--shard-version", selection.shard_version, inherited_.shard_version);
+}
+
 Status OutputUrls::add_argument(const OutputQuery& query, const std::string& argument) {
-  const auto [text, pin, version] = output::split_pinned_url(argument);
+  const auto [text, pin, version, selection] = output::split_pinned_url(argument);
+  RS_RETURN_IF_ERROR(inherit_selection(selection));
   // The working directory is no pattern, so the argument decides, and not its absolute URL.
   if (!pin.empty() || !input::is_glob(text)) return add_named_url(query, text, pin, version);
   RS_ASSIGN_OR_RETURN(const std::string glob, resolve_url_option("OUTPUT", text));
@@ -267,7 +364,11 @@ Status OutputUrls::add_glob(const OutputQuery& query, const std::string& glob) {
   }
   std::string hint;
   for (const GlobMatch& match : matches) {
-    std::string cause = describe_omission(match);
+    std::optional<dataset::SelectionWarning> omission;
+    if (const std::string cause = describe_omission(match); !cause.empty()) {
+      omission = {"output=" + match.url, fmt::format("output={} is left out: {}", match.url, cause),
+                  /*is_omission=*/true, match.url};
+    }
     RS_ASSIGN_OR_RETURN(const auto root_url,
                         resolver_.find_root(storage::get_parent_url(match.url)));
     if (root_url && !items.contains(match.url)) {
@@ -275,13 +376,13 @@ Status OutputUrls::add_glob(const OutputQuery& query, const std::string& glob) {
       if (query.version || dataset::is_path_used(selection->get_log().get_snapshot(),
                                                  dataset::get_relative_path(*root_url, match.url)))
         continue;
-      if (cause.empty()) cause = describe_unlogged_output(*root_url);
+      if (!omission) omission = dataset::make_unlogged_warning(*root_url, match.url);
     }
-    if (cause.empty()) {
-      items.emplace(match.url, &match);
+    if (omission) {
+      hint = "; " + omission->message;
+      glob_omissions_[match.url] = *std::move(omission);
     } else {
-      hint = fmt::format("; output={} is left out: {}", match.url, cause);
-      omissions_[match.url] = std::move(cause);
+      items.emplace(match.url, &match);
     }
   }
   size_t match_count = 0;
@@ -291,14 +392,6 @@ Status OutputUrls::add_glob(const OutputQuery& query, const std::string& glob) {
   }
   if (match_count == 0) {
     return make_no_output_error("OUTPUT: glob={} matches no output{}", glob, hint);
-  }
-  if (match_count > 1 && !query.version && shard_refusal_.ok()) {
-    shard_refusal_ = make_error(
-        StatusCode::kInvalidArgument,
-        "--shard needs the same outputs in every shard, but glob={} matches several, and may have "
-        "matched fewer for an earlier shard: expand it once with `read --list-outputs`, and pass "
-        "those URLs to all shards",
-        glob);
   }
   return {};
 }
@@ -344,20 +437,6 @@ void OutputUrls::add_members(const dataset::OutputSelection& selection,
       "--shard needs the same version of dataset={} in every shard: add --as-of {}, its present "
       "version, to all shards, or pass them the URLs of one `read --list-outputs`",
       selection.get_log().get_root_url(), selection.get_snapshot().version());
-}
-
-std::string format_pinned_url(const ResolvedOutput& output, const output::Manifest* manifest) {
-  if (output.dataset != nullptr && !output.has_standalone_pin) {
-    return output::join_pinned_url(
-        {output.url, output.pin, output.dataset->get_snapshot().version()});
-  }
-  const std::string pin =
-      manifest == nullptr ? output.pin : format_pin(manifest->job_id, manifest->commit_unix_ms);
-  // The name shows that it is a late output, which must not move the boundaries of shards.
-  const bool is_late_link = std::ranges::any_of(output.link_urls, is_late_output_url);
-  const std::string& url =
-      is_late_link ? *std::ranges::find_if(output.link_urls, is_late_output_url) : output.url;
-  return output::join_pinned_url({url, pin});
 }
 
 }  // namespace rangesort::client

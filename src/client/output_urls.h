@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "dataset/url_resolver.h"
 #include "output/output_reader.h"
+#include "output/pinned_url.h"
 
 namespace rangesort::client {
 
@@ -38,6 +39,9 @@ class OutputUrls {
   // and for an argument without an output, and the errors of dataset::OutputSelection.
   static Result<OutputUrls> resolve(const OutputQuery& query);
 
+  // Selects all live partitions of that version, which may have no output.
+  static Result<OutputUrls> resolve_root(const std::string& root_url, uint64_t version);
+
   OutputUrls(OutputUrls&&) = default;
   OutputUrls& operator=(OutputUrls&&) = default;
 
@@ -48,7 +52,22 @@ class OutputUrls {
   const dataset::OutputSelection* get_only_dataset() const;
 
   // Lists the datasets' roots, and adds the outputs that their logs lack to the omissions.
-  Status find_unlogged_outputs();
+  Status find_unlogged_outputs() { return resolver_.find_unlogged_outputs(); }
+
+  // Fixes the versions of --since and --shard-version, which pinned URLs may have brought along.
+  // Returns kInvalidArgument if the two differ, or unless all outputs are of one dataset.
+  Status pin_versions(const std::optional<dataset::VersionName>& since_version,
+                      const std::optional<dataset::VersionName>& shard_version);
+  std::optional<uint64_t> get_since_version() const { return inherited_.since_version; }
+  std::optional<uint64_t> get_shard_version() const { return inherited_.shard_version; }
+
+  // Whether a dataset's root was selected, here or by the read that has listed the pinned URLs.
+  bool has_selected_root() const;
+
+  // Returns URL#job_id=PIN for each output, with &version=N in a dataset, and with whatever else
+  // the same read needs in another process. It names only that manifest, in only that version.
+  // Without `reader`, a standalone output keeps only the pin of its argument.
+  std::vector<std::string> format_pinned_urls(const output::OutputReader* reader) const;
 
   // Whether each argument stands for one output, whatever the log has.
   bool has_only_named_outputs() const { return has_only_named_outputs_; }
@@ -73,6 +92,8 @@ class OutputUrls {
  private:
   OutputUrls() = default;
 
+  std::vector<dataset::SelectionWarning> list_selection_warnings() const;
+  Status inherit_selection(const output::PinnedSelection& selection);
   Status add_argument(const OutputQuery& query, const std::string& argument);
   Status add_named_url(const OutputQuery& query, const std::string& text, const std::string& pin,
                        std::optional<uint64_t> version);
@@ -86,14 +107,11 @@ class OutputUrls {
 
   dataset::UrlResolver resolver_;
   std::vector<ResolvedOutput> outputs_;
-  std::map<std::string, std::string> omissions_;  // The cause for each output that is left out.
+  std::map<std::string, dataset::SelectionWarning> glob_omissions_;  // By the URL of the output.
+  output::PinnedSelection inherited_;
   std::vector<std::string> copy_warnings_;
   bool has_only_named_outputs_ = true;
   Status shard_refusal_;
 };
-
-// Returns URL#job_id=PIN, with &version=N in a dataset. It names only that manifest, in only that
-// version. Without `manifest`, a standalone output keeps only the pin of its argument.
-std::string format_pinned_url(const ResolvedOutput& output, const output::Manifest* manifest);
 
 }  // namespace rangesort::client

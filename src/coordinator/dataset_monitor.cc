@@ -92,7 +92,8 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
   for (size_t index = partitions.size(); index-- > 0;) {
     const proto::Partition& partition = *partitions[index];
     RS_ASSIGN_OR_RETURN(const bool has_transaction, is_sorting(summary, snapshot, partition));
-    const bool is_incomplete = !has_transaction && !statuses[index].problems.empty();
+    const bool is_incomplete = !has_transaction && !statuses[index].problems.empty() &&
+                               statuses[index].state != "given_up";
     const size_t pending_count = dataset::count_pending_files(partition);
     summary.pending_file_count += pending_count;
     if (pending_count == 0 && (partition.is_expired() || !partition.pending_files().empty()) &&

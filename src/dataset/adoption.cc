@@ -7,6 +7,7 @@
 #include "base/late_output.h"
 #include "base/refusal_list.h"
 #include "dataset/adoption_builder.h"
+#include "dataset/adoption_markers.h"
 #include "dataset/adoption_series.h"
 #include "dataset/metadata_files.h"
 #include "dataset/snapshot.h"
@@ -182,14 +183,19 @@ Result<Log> adopt_outputs(const std::string& root_url, const AdoptionOptions& op
   Result<Log> log = Log::open(root_url);
   if (absl::IsNotFound(log.status())) {
     Result<Log> created = create_log(root_url, options);
-    if (created.ok()) return created;
+    if (created.ok()) {
+      RS_RETURN_IF_ERROR(mark_adopted_outputs(*created));
+      return created;
+    }
     // Another writer may have created the log, and begun a transaction, during the search.
     log = Log::open(root_url);
     if (absl::IsNotFound(log.status())) return created;
   }
   RS_RETURN_IF_ERROR(log.status());
+  const uint64_t version = log->get_snapshot().version();
   RS_RETURN_IF_ERROR(log->append(
       [&](const proto::DatasetSnapshot& head) { return extend_log(root_url, head, options); }));
+  if (log->get_snapshot().version() != version) RS_RETURN_IF_ERROR(mark_adopted_outputs(*log));
   return log;
 }
 

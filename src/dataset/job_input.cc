@@ -136,7 +136,18 @@ Result<bool> replace_expansion(const proto::JobRequest& request, const std::stri
   std::string path = get_relative_path(*root_url, url);
   if (path.ends_with('/')) path.pop_back();
   RS_ASSIGN_OR_RETURN(const auto members, selection->select_path(path));
-  if (!members) return false;
+  if (!members) {
+    for (const std::string& listed_url : listed_urls) {
+      const std::string listed_path = get_relative_path(*root_url, listed_url);
+      if (is_path_used(selection->get_snapshot(), listed_path) &&
+          input::is_matched_by_glob(path, listed_path)) {
+        expansion.omissions.add_refusal(
+            listed_url, "a glob selects partitions, and matches no partition's name in dataset={}",
+            *root_url);
+      }
+    }
+    return false;
+  }
   RS_ASSIGN_OR_RETURN(input::UrlExpansion resolved, expand_members(request, *selection, *members));
   for (const std::string& listed_url : listed_urls) {
     if (is_path_used(selection->get_snapshot(), get_relative_path(*root_url, listed_url))) continue;
@@ -219,7 +230,11 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
                          std::span<input::UrlExpansion> expansions) {
   UrlResolver resolver;
   std::vector<input::ListedOutput*> outputs;
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings(request.input_warnings().begin(),
+                                    request.input_warnings().end());
+  const auto add_warning = [&](const std::string& warning) {
+    if (!warning.empty() && std::ranges::count(warnings, warning) == 0) warnings.push_back(warning);
+  };
   for (size_t index = 0; index < urls.size(); ++index) {
     input::UrlExpansion& expansion = expansions[index];
     RS_ASSIGN_OR_RETURN(const bool is_log, resolver.is_log_directory(*urls[index]));
@@ -228,6 +243,13 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
       continue;
     }
     if (const output::PinnedUrl url = output::split_pinned_url(*urls[index]); !url.pin.empty()) {
+      if (url.selection.since_version) {
+        return make_path_error(StatusCode::kInvalidArgument, url.text,
+                               "url={} names the changes since version={}, but a job reads whole "
+                               "outputs: list them without --since",
+                               url.text, *url.selection.since_version);
+      }
+      add_warning(url.selection.describe_omissions());
       RS_ASSIGN_OR_RETURN(expansion, expand_pinned_url(request, url, resolver));
       if (!url.version)
         RS_RETURN_IF_ERROR(refuse_stale_outputs(url.text, {url.text}, resolver, expansion));
@@ -254,14 +276,13 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
   }
   // What a compaction's partition lacks stays in the log.
   if (request.has_dataset() && outputs[0]->is_version_pinned) return {};
+  RS_RETURN_IF_ERROR(resolver.find_unlogged_outputs());
   for (const auto& [root_url, selection] : resolver.get_datasets()) {
-    RS_ASSIGN_OR_RETURN(const auto unlogged_urls, selection.find_unlogged_urls());
-    for (const std::string& url : unlogged_urls) {
-      if (input::is_excluded(request.input_options(), url)) continue;
-      warnings.push_back(fmt::format("output={} is left out: dataset={} lacks it", url, root_url));
-    }
-    for (const bool has_outputs : {false, true}) {
-      std::ranges::move(selection.list_warnings(has_outputs), std::back_inserter(warnings));
+    for (const SelectionWarning& warning : selection.list_warnings()) {
+      if (warning.output_url.empty() ||
+          !input::is_excluded(request.input_options(), warning.output_url)) {
+        add_warning(warning.message);
+      }
     }
   }
   for (const input::ListedOutput* output : outputs) {

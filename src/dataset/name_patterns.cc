@@ -1,9 +1,11 @@
 #include "dataset/name_patterns.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
+#include "base/shell_quoting.h"
 #include "dataset/partition_order.h"
 #include "input/file_names.h"
 #include "storage/url.h"
@@ -25,6 +27,31 @@ std::string_view remove_final_slash(std::string_view glob) {
   return glob.size() > 1 && glob.ends_with('/') ? glob.substr(0, glob.size() - 1) : glob;
 }
 
+// In a layout of MONTH/DAY, 01 may mean January or the first day of each month.
+Status check_single_meaning(const proto::DatasetSnapshot& snapshot, std::string_view glob) {
+  const std::vector<std::string> patterns = split_path(glob);
+  std::string_view directory_match;
+  std::string_view base_name_match;
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    const std::vector<std::string> names = split_path(partition.name());
+    if (matches_components(patterns, names)) {
+      if (names.size() > patterns.size()) directory_match = partition.name();
+    } else if (matches_components(patterns, {names.back()})) {
+      base_name_match = partition.name();
+    }
+  }
+  if (directory_match.empty() || base_name_match.empty()) return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "--partition {} matches the directory of partition={}, and the last component "
+      "of partition={}: give the whole path, {} or {}",
+      glob, directory_match, base_name_match, quote_argument(std::string(glob) + "/*"),
+      quote_argument(
+          absl::StrJoin(std::vector<std::string>(std::ranges::count(base_name_match, '/'), "*/"),
+                        "") +
+          std::string(glob)));
+}
+
 }  // namespace
 
 bool matches_partition(std::string_view glob, std::string_view name) {
@@ -39,7 +66,8 @@ Status check_partition_glob(const proto::DatasetSnapshot& snapshot, std::string_
     matcher.match_path(partition.name());
     matcher.match_path(storage::get_base_name(partition.name()));
   }
-  return matcher.check_unambiguous();
+  RS_RETURN_IF_ERROR(matcher.check_unambiguous());
+  return check_single_meaning(snapshot, remove_final_slash(glob));
 }
 
 Result<std::vector<const proto::Partition*>> select_partitions(

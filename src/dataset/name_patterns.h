@@ -16,7 +16,8 @@ namespace rangesort::dataset {
 // its start: 2027-03-* and 2027/03 both match 2027/03/2027-03-01. An empty glob matches all.
 bool matches_partition(std::string_view glob, std::string_view name);
 
-// Returns kInvalidArgument if `glob` is ambiguous, as for PathMatcher.
+// Returns kInvalidArgument if `glob` is ambiguous: as for PathMatcher, or because it matches one
+// partition by a directory and another by its last component.
 Status check_partition_glob(const proto::DatasetSnapshot& snapshot, std::string_view glob);
 
 // Returns the matching partitions in order, or kInvalidArgument if a nonempty glob is ambiguous or

@@ -45,6 +45,14 @@ void drop_unmergeable_empty_outputs(SelectedOutputs& outputs) {
 
 }  // namespace
 
+SelectionWarning make_unlogged_warning(const std::string& root_url, const std::string& output_url) {
+  return {"output=" + output_url,
+          fmt::format("output={} is left out: dataset={} has not committed it; run `dataset sync`, "
+                      "or move it",
+                      output_url, root_url),
+          /*is_omission=*/true, output_url};
+}
+
 const proto::DatasetOutput* find_successor(const proto::Partition& partition,
                                            std::string_view path) {
   for (int step = 0; step <= partition.retired_outputs_size(); ++step) {
@@ -74,47 +82,41 @@ Result<OutputSelection> OutputSelection::open(Log log, const std::optional<Versi
 
 Result<std::optional<SelectedOutputs>> OutputSelection::select_partitions(const std::string& glob) {
   RS_RETURN_IF_ERROR(check_partition_glob(get_snapshot(), glob));
-  partition_globs_.push_back(glob);
-  return select_if(glob.empty(), [&](const proto::Partition& partition, const std::string&) {
-    return matches_partition(glob, partition.name());
-  });
+  return select_if(glob.empty(),
+                   [glob](const std::string& name) { return matches_partition(glob, name); });
 }
 
 Result<std::optional<SelectedOutputs>> OutputSelection::select_partition(const std::string& name) {
-  return select_if(false, [&](const proto::Partition& partition, const std::string&) {
-    return partition.name() == name;
-  });
+  return select_if(false, [name](const std::string& other_name) { return other_name == name; });
 }
 
 Result<std::optional<SelectedOutputs>> OutputSelection::select_matches(const std::string& pattern) {
-  return select_if(pattern.empty(), [&](const proto::Partition&, const std::string& path) {
-    return pattern.empty() || input::is_matched_by_glob(pattern, path);
+  return select_if(pattern.empty(), [pattern](const std::string& name) {
+    return pattern.empty() || input::is_matched_by_glob(pattern, name);
   });
 }
 
 Result<std::optional<SelectedOutputs>> OutputSelection::select_if(bool selects_all,
-                                                                  const PathPredicate& is_match) {
+                                                                  const NamePredicate& is_match) {
   SelectedOutputs outputs;
   const proto::Partition* expired_partition = nullptr;
   bool has_match = false;
   for (const proto::Partition* const ordered : list_ordered_partitions(get_snapshot())) {
     const proto::Partition& partition = *ordered;
-    const bool is_whole = is_match(partition, partition.name());
-    if (is_whole && partition.is_expired()) {
-      expired_partition = &partition;
-      if (!selects_all) paths_by_partition_[partition.name()];
-    } else if (is_whole) {
-      has_match = true;
-      paths_by_partition_[partition.name()];
-    }
+    if (!is_match(partition.name())) continue;
+    if (partition.is_expired()) expired_partition = &partition;
+    has_match |= !partition.is_expired();
+    if (!partition.is_expired() || !selects_all) paths_by_partition_[partition.name()];
     for (const proto::DatasetOutput& entry : partition.outputs()) {
-      if (!is_whole && !is_match(partition, entry.path())) continue;
-      has_match = true;
       RS_RETURN_IF_ERROR(add_output(partition, entry, outputs));
     }
   }
   drop_unmergeable_empty_outputs(outputs);
-  if (has_match) return outputs;
+  if (has_match) {
+    has_selected_root_ |= selects_all;
+    name_predicates_.push_back(is_match);
+    return outputs;
+  }
   if (expired_partition != nullptr) return make_expired_error(*expired_partition);
   return std::nullopt;
 }
@@ -139,10 +141,12 @@ std::vector<const proto::Partition*> OutputSelection::list_partitions() const {
   return partitions;
 }
 
-std::vector<std::string> OutputSelection::list_warnings(bool has_outputs) const {
-  std::vector<std::string> warnings;
+std::vector<SelectionWarning> OutputSelection::list_warnings() const {
+  std::vector<SelectionWarning> warnings;
+  for (const std::string& url : unlogged_urls_) {
+    warnings.push_back(make_unlogged_warning(log_.get_root_url(), url));
+  }
   for (const proto::Partition* partition : list_partitions()) {
-    if (partition->outputs().empty() == has_outputs) continue;
     std::vector<std::string> problems =
         describe_problems(log_.get_root_url(), get_snapshot(), *partition);
     if (partition->is_expired()) problems.emplace_back("it has expired, and is left out");
@@ -153,26 +157,28 @@ std::vector<std::string> OutputSelection::list_warnings(bool has_outputs) const 
       problems.push_back(fmt::format("its output={} is left out; read the root with --partition",
                                      storage::join_url(log_.get_root_url(), entry.path())));
     }
+    const std::string subject = "partition=" + partition->name();
     for (const std::string& problem : problems) {
-      warnings.push_back(fmt::format("dataset={} partition={}: {}", log_.get_root_url(),
-                                     partition->name(), problem));
+      warnings.push_back({subject,
+                          fmt::format("dataset={} {}: {}", log_.get_root_url(), subject, problem),
+                          paths_by_partition_.at(partition->name()).empty()});
     }
   }
   return warnings;
 }
 
-Result<std::vector<std::string>> OutputSelection::find_unlogged_urls() const {
-  std::vector<std::string> urls;
-  if (earlier_snapshot_ || paths_by_partition_.empty()) return urls;
-  RS_ASSIGN_OR_RETURN(const std::vector<std::string> paths, find_unlogged_outputs(log_));
+Status OutputSelection::find_unlogged_outputs() {
+  unlogged_urls_.clear();
+  if (earlier_snapshot_ || paths_by_partition_.empty()) return {};
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> paths, dataset::find_unlogged_outputs(log_));
   for (const std::string& path : paths) {
     const std::string name(get_first_output_url(path));
-    const auto is_match = [&](const std::string& glob) { return matches_partition(glob, name); };
-    if (paths_by_partition_.contains(name) || std::ranges::any_of(partition_globs_, is_match)) {
-      urls.push_back(storage::join_url(log_.get_root_url(), path));
+    const auto has_name = [&](const NamePredicate& is_match) { return is_match(name); };
+    if (paths_by_partition_.contains(name) || std::ranges::any_of(name_predicates_, has_name)) {
+      unlogged_urls_.push_back(storage::join_url(log_.get_root_url(), path));
     }
   }
-  return urls;
+  return {};
 }
 
 bool OutputSelection::has_distinct_sources() const {

@@ -25,11 +25,21 @@ struct SelectedOutput {
   const proto::Partition* partition = nullptr;
   const proto::DatasetOutput* entry = nullptr;
 
-  // Only a partition's first output decides the boundaries of shards.
   bool is_late() const { return entry != &partition->outputs(0); }
+  // Release 2.0 recorded no keys, and took the boundaries of shards from first outputs alone. Its
+  // versions keep those boundaries, by which consumers may have stored results.
+  bool decides_shards() const { return !is_late() || !partition->key().empty(); }
 };
 
 using SelectedOutputs = std::vector<SelectedOutput>;
+
+// Something that a selection lacks.
+struct SelectionWarning {
+  std::string subject;  // partition=NAME or output=URL.
+  std::string message;
+  bool is_omission = false;  // The URLs of the selected outputs do not lead to it.
+  std::string output_url;    // Only of an output that is no member of a partition.
+};
 
 // Each select function returns, in the order of their equal keys, the outputs that no earlier call
 // has returned. It returns kFailedPrecondition if it names only expired partitions, or an output
@@ -50,12 +60,12 @@ class OutputSelection {
   Result<std::optional<SelectedOutputs>> select_partitions(const std::string& glob);
 
   Result<std::optional<SelectedOutputs>> select_partition(const std::string& name);
-  // Whether select_partitions has had an empty glob, which selects all live partitions.
-  bool has_selected_root() const { return std::ranges::count(partition_globs_, "") > 0; }
+  // Whether all live partitions were selected as such.
+  bool has_selected_root() const { return has_selected_root_; }
 
   // Selects the partitions that `pattern` matches, or that are below a match. It is relative to the
-  // root; an empty one selects all live partitions. Of other partitions, selects the outputs whose
-  // paths it matches. Returns nothing if there is no match.
+  // root; an empty one selects all live partitions. It never matches the path of an output.
+  // Returns nothing if there is no match.
   Result<std::optional<SelectedOutputs>> select_matches(const std::string& pattern);
 
   // Selects the output at `path`, or its rebuilt successor. Otherwise as select_matches.
@@ -64,14 +74,14 @@ class OutputSelection {
   // Returns the partitions of all matches so far, also those without an output.
   std::vector<const proto::Partition*> list_partitions() const;
 
-  // Returns what these partitions lack, and which of their outputs are not selected. Covers either
-  // the partitions with outputs, or those without.
-  std::vector<std::string> list_warnings(bool has_outputs) const;
+  // Returns all that the selection lacks: the problems of these partitions, their outputs that are
+  // not selected, and unlogged outputs.
+  std::vector<SelectionWarning> list_warnings() const;
 
-  // Lists the root, and returns the URLs of the outputs that would be selected if the log had them:
-  // a job without a transaction has published them. Returns none for an earlier version, and
-  // kDataLoss if the log has lost entries.
-  Result<std::vector<std::string>> find_unlogged_urls() const;
+  // Lists the root for the outputs that would be selected if the log had them: a job without a
+  // transaction has published them. Finds none for an earlier version. Returns kDataLoss if the log
+  // has lost entries.
+  Status find_unlogged_outputs();
 
   // Whether the log shows that no two selected outputs hold a source against the user's intent.
   bool has_distinct_sources() const;
@@ -90,12 +100,12 @@ class OutputSelection {
   Status explain_error(const Status& error) const;
 
  private:
-  using PathPredicate = std::function<bool(const proto::Partition&, const std::string& path)>;
+  using NamePredicate = std::function<bool(const std::string& name)>;
 
   OutputSelection(Log log, std::optional<proto::DatasetSnapshot> earlier_snapshot)
       : log_(std::move(log)), earlier_snapshot_(std::move(earlier_snapshot)) {}
 
-  Result<std::optional<SelectedOutputs>> select_if(bool selects_all, const PathPredicate& is_match);
+  Result<std::optional<SelectedOutputs>> select_if(bool selects_all, const NamePredicate& is_match);
   Status add_output(const proto::Partition& partition, const proto::DatasetOutput& entry,
                     SelectedOutputs& outputs);
   Status check_retained(const proto::DatasetSnapshot& head, const proto::Partition& partition,
@@ -104,9 +114,14 @@ class OutputSelection {
 
   Log log_;
   std::optional<proto::DatasetSnapshot> earlier_snapshot_;
-  std::vector<std::string> partition_globs_;                         // Those of select_partitions.
+  bool has_selected_root_ = false;
+  std::vector<NamePredicate> name_predicates_;  // Those of all calls so far.
+  std::vector<std::string> unlogged_urls_;
   std::map<std::string, std::set<std::string>> paths_by_partition_;  // The selected outputs.
 };
+
+// Returns the warning for an output below `root_url` that the log lacks.
+SelectionWarning make_unlogged_warning(const std::string& root_url, const std::string& output_url);
 
 // Returns the live output that is at `path`, or has the position of the output that was; or null.
 const proto::DatasetOutput* find_successor(const proto::Partition& partition,

@@ -40,6 +40,7 @@ Result<std::vector<PartitionStatus>> inspect_partitions(
     if (checks_outputs)
       RS_RETURN_IF_ERROR(add_deleted_outputs(root_url, partition, status.problems));
     status.state = status.problems.empty() ? "complete" : "incomplete";
+    if (is_given_up(partition)) status.state = "given_up";
     if (partition.is_expired()) status.state = "expired";
     return {};
   };

@@ -11,7 +11,7 @@
 namespace rangesort::dataset {
 
 struct PartitionStatus {
-  std::string state;  // complete, incomplete or expired.
+  std::string state;  // complete, incomplete, given_up or expired.
   std::vector<std::string> problems;
 };
 

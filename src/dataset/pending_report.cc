@@ -96,6 +96,10 @@ bool lacks_files(const proto::Partition& partition) {
   return count_pending_files(partition) > 0 || lacks_output(partition);
 }
 
+bool is_given_up(const proto::Partition& partition) {
+  return partition.outputs().empty() && !partition.is_expired() && !lacks_files(partition);
+}
+
 std::vector<std::string> describe_problems(const std::string& root_url,
                                            const proto::DatasetSnapshot& snapshot,
                                            const proto::Partition& partition) {
@@ -121,6 +125,11 @@ std::vector<std::string> describe_problems(const std::string& root_url,
   } else if (lacks_output(partition)) {
     problems.push_back(fmt::format(
         "no output: run `{}`, with --allow-empty to accept that it has no records", sync_command));
+  } else if (is_given_up(partition)) {
+    problems.push_back(fmt::format(
+        "given up: it has no output, and all its files are acknowledged; deliver them, or run `{} "
+        "--allow-empty` to accept that it has no records",
+        sync_command));
   }
   return problems;
 }

@@ -17,6 +17,10 @@ size_t count_pending_files(const proto::Partition& partition);
 // Whether the partition has an unacknowledged entry, or is live and has neither output nor entry.
 bool lacks_files(const proto::Partition& partition);
 
+// Whether it is live and has no output, and the operator has acknowledged all its entries. Only its
+// readers are warned.
+bool is_given_up(const proto::Partition& partition);
+
 // Returns one line for each reason for which `partition` lacks files, with their count, the first
 // URL and its steps; and one if it has an open transaction, or is live and has no output.
 // Returns none if the partition is complete.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dataset/adoption_markers.h"
 #include "dataset/stale_outputs.h"
 #include "storage/url.h"
 
@@ -68,11 +69,22 @@ Result<OutputSelection*> UrlResolver::open_dataset(const std::string& root_url,
                     selected_version, number, root_url);
 }
 
+Status UrlResolver::find_unlogged_outputs() {
+  for (auto& [root_url, selection] : datasets_)
+    RS_RETURN_IF_ERROR(selection.find_unlogged_outputs());
+  return {};
+}
+
 Result<std::string> check_outside_dataset(const std::string& output_url,
                                           const output::Manifest& manifest) {
   if (!manifest.dataset) {
     RS_RETURN_IF_ERROR(check_not_stale(output_url));
-    return "";
+    RS_ASSIGN_OR_RETURN(const bool is_adopted, has_adoption_marker(output_url));
+    if (!is_adopted) return "";
+    return fmt::format(
+        "output={} was adopted by a dataset whose ROOT/_dataset is denied or absent: "
+        "that may have added late files to it, or list files that it lacks",
+        output_url);
   }
   std::string root_url = output_url;
   for (auto depth = std::ranges::count(manifest.dataset->root_path, '/'); depth >= 0; --depth) {

@@ -32,6 +32,9 @@ class UrlResolver {
   // By root URL.
   const std::map<std::string, OutputSelection>& get_datasets() const { return datasets_; }
 
+  // Calls the function of this name for each dataset.
+  Status find_unlogged_outputs();
+
  private:
   std::map<std::string, bool> has_log_by_url_;
   std::map<std::string, OutputSelection> datasets_;

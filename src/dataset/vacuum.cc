@@ -7,6 +7,7 @@
 #include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "base/units.h"
+#include "dataset/adoption_markers.h"
 #include "dataset/lease.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
@@ -77,6 +78,7 @@ Result<bool> delete_output(const Log& log, const proto::DatasetOutput& retired) 
   }
   if (!find_link_below_root(log.get_root_url(), output_url).empty()) return is_present;
   RS_RETURN_IF_ERROR(delete_stale_marker(output_url));
+  RS_RETURN_IF_ERROR(delete_adoption_marker(output_url));
   if (!is_s3_url(output_url)) ::rmdir(output_url.c_str());  // Fails unless it is empty.
   return is_present;
 }
@@ -134,7 +136,8 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
     first_error.Update(delete_ended_leases(log));
     // They only take space, so a policy may keep them.
     first_error.Update(keep_outage(log.delete_old_checkpoints()));
-    // Release 2.0 marked no output on a file system.
+    // Release 2.0 marked no adopted output, and no output on a file system.
+    first_error.Update(mark_adopted_outputs(log));
     if (!is_s3_url(log.get_root_url())) {
       first_error.Update(mark_stale_outputs(log, log.get_snapshot(), {}));
     }

@@ -55,6 +55,13 @@ proto::FileLists convert_to_lists(const std::string& output_url, const output::M
     warning = fmt::format("{}{}: {}", kInheritedWarningPrefix, output_url, warning);
   }
   lists.set_input_warning(warning);
+  if (const std::string rejection = output::describe_rejected_records(manifest);
+      !rejection.empty()) {
+    proto::FileLists rejections;
+    rejections.set_input_warning(
+        fmt::format("{}{} {}", kInheritedWarningPrefix, output_url, rejection));
+    proto::add_file_lists(rejections, lists);
+  }
   return lists;
 }
 

@@ -1,5 +1,7 @@
 #include "output/change_encoder.h"
 
+#include <nlohmann/json.hpp>
+
 #include <algorithm>
 
 #include "base/sizes.h"
@@ -18,6 +20,27 @@ void append_with_field(std::string_view record, char delimiter, std::string_view
   const size_t terminator_offset = record.size() > 1 ? end : 0;
   text.append(record.substr(0, terminator_offset)).append(1, delimiter).append(value);
   text.append(record.substr(terminator_offset));
+}
+
+// Whether the outermost object of the valid JSON `record` has a member kChangeColumnName.
+bool has_change_member(std::string_view record) {
+  if (record.find(kChangeColumnName) == record.npos && record.find("\\u") == record.npos)
+    return false;
+  size_t depth = 0;
+  for (size_t offset = 0; offset < record.size(); ++offset) {
+    depth += record[offset] == '{' || record[offset] == '[';
+    depth -= record[offset] == '}' || record[offset] == ']';
+    if (record[offset] != '"') continue;
+    const size_t begin = offset++;
+    while (offset < record.size() && record[offset] != '"')
+      offset += record[offset] == '\\' ? 2 : 1;
+    const size_t next = record.find_first_not_of(kJsonWhitespace, offset + 1);
+    if (depth != 1 || next == record.npos || record[next] != ':') continue;
+    const auto name = nlohmann::json::parse(record.substr(begin, offset + 1 - begin), nullptr,
+                                            /*allow_exceptions=*/false);
+    if (name.is_string() && name.get_ref<const std::string&>() == kChangeColumnName) return true;
+  }
+  return false;
 }
 
 // `record` is an object or an array.
@@ -57,6 +80,12 @@ Status ChangeEncoder::add_change(ChangeKind kind, std::string_view record) {
     if (encoding_ == ChangeEncoding::kSuffix && format_.is_text()) text_ += '\n';
   } else if (const text::TextFormat& format = format_.get_syntax().format;
              format.kind == text::FormatKind::kJsonLines) {
+    if (has_change_member(record)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "a changed record has a member {} of its own: read --changes delete and "
+                        "--changes insert separately",
+                        kChangeColumnName);
+    }
     append_with_member(record, get_change_name(kind), text_);
   } else {
     append_with_field(record, format.delimiter, get_change_name(kind), text_);

@@ -14,6 +14,7 @@ constexpr size_t kMaxRetainedBytes = 128 * kKiB;
 
 Result<DuplicateFilter::Bytes> DuplicateFilter::add_record(std::string_view key, Bytes record,
                                                            Bytes item) {
+  if (has_group_) RS_RETURN_IF_ERROR(rule_.check_padding(group_start_, key));
   RS_ASSIGN_OR_RETURN(const bool is_new, is_new_record(key, record));
   if (rule_.keep == DuplicateRule::Keep::kLast) item = std::exchange(pending_item_, item);
   return is_new ? item : Bytes();

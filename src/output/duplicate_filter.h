@@ -16,7 +16,8 @@
 
 namespace rangesort::output {
 
-// Errors are those of spill files, which only Keep::kDistinct needs. Not thread-safe.
+// Errors are those of spill files, which only Keep::kDistinct needs, and for add_record that of
+// DuplicateRule::check_padding. Not thread-safe.
 class DuplicateFilter {
  public:
   using Bytes = std::span<const std::byte>;

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,10 +13,13 @@
 namespace rangesort::output {
 namespace {
 
+constexpr std::string_view kExactSuffix = ":exact";
+
 // Canonical names: those of the key's fields, and those in --unique.
 struct FieldNames {
   std::vector<std::string> key;
   std::vector<std::string> unique;
+  std::set<std::string> exact;  // Those that have kExactSuffix.
 };
 
 std::string format_extent(const sort::KeyField& field) {
@@ -33,10 +37,14 @@ FieldNames list_fixed_names(const std::string& unique_fields, const sort::Record
   names.unique = absl::StrSplit(unique_fields, ',');
   for (std::string& name : names.unique) {
     absl::StripAsciiWhitespace(&name);
+    const bool is_exact = name.ends_with(kExactSuffix);
+    if (is_exact) name.resize(name.size() - kExactSuffix.size());
     const auto parsed = sort::parse_field(name, layout.get_record_size(), sort::FieldRole::kKey);
-    if (!parsed.ok()) continue;
-    const auto field = std::ranges::find(fields, format_extent(*parsed), format_extent);
+    const auto field = parsed.ok()
+                           ? std::ranges::find(fields, format_extent(*parsed), format_extent)
+                           : fields.end();
     if (field != fields.end()) name = names.key[field - fields.begin()];
+    if (is_exact) names.exact.insert(name);
   }
   return names;
 }
@@ -79,7 +87,40 @@ sort::KeyGroups make_groups(const OutputFormat& format, size_t field_count) {
   return groups;
 }
 
+// Returns the text in a normalized value without its padding, or nothing if it is empty or binary.
+std::optional<std::string> extract_text(std::string_view value, bool is_descending) {
+  std::string text(value);
+  for (char& byte : text) byte = is_descending ? ~byte : byte;
+  text.resize(text.find_last_not_of({'\0', ' '}) + 1);
+  const auto is_control = [](unsigned char byte) { return byte < ' '; };
+  return text.empty() || std::ranges::any_of(text, is_control) ? std::nullopt : std::optional(text);
+}
+
 }  // namespace
+
+Status DuplicateRule::check_padding(std::string_view previous_key, std::string_view key) const {
+  if (padded_fields.empty()) return {};
+  const auto [previous_byte, byte] = std::ranges::mismatch(previous_key, key);
+  if (previous_byte == previous_key.end() || byte == key.end()) return {};
+  const size_t offset = byte - key.begin();
+  for (const PaddedField& field : padded_fields) {
+    if (offset < field.key_offset || offset >= field.key_offset + field.length ||
+        (*previous_byte ^ *byte) != ' ') {
+      continue;
+    }
+    const auto text = extract_text(key.substr(field.key_offset, field.length), field.is_descending);
+    if (!text || text != extract_text(previous_key.substr(field.key_offset, field.length),
+                                      field.is_descending)) {
+      continue;
+    }
+    return make_error(StatusCode::kInvalidArgument,
+                      "--unique: two values of field={0} differ only in their padding, spaces in "
+                      "one and NUL bytes in the other: pad the input alike, or if they are "
+                      "different values, write {0}{1} in --unique",
+                      field.name, kExactSuffix);
+  }
+  return {};
+}
 
 Result<DuplicateRule> DuplicateRule::parse(const proto::Deduplication& options,
                                            const OutputFormat& format) {
@@ -105,7 +146,17 @@ Result<DuplicateRule> DuplicateRule::parse(const proto::Deduplication& options,
                       options.unique_fields(), fmt::join(names.key, ","));
   }
   // Identical records are in one group, so skips_identical_records has no further effect.
-  rule.options.set_unique_fields(fmt::format("{}", fmt::join(leading_names, ",")));
+  std::vector<std::string> canonical_names(leading_names.begin(), leading_names.end());
+  for (size_t index = 0, offset = 0; !format.is_text() && index < leading_names.size(); ++index) {
+    const sort::KeyField& field = format.get_layout().get_fields()[index];
+    if (names.exact.contains(leading_names[index])) {
+      canonical_names[index] += kExactSuffix;
+    } else if (!field.is_number()) {
+      rule.padded_fields.push_back({leading_names[index], offset, field.length, field.descending});
+    }
+    offset += field.length;
+  }
+  rule.options.set_unique_fields(fmt::format("{}", fmt::join(canonical_names, ",")));
   rule.options.set_keeps_last(options.keeps_last());
   rule.groups = make_groups(format, leading_names.size());
   rule.keep = options.keeps_last() ? Keep::kLast : Keep::kFirst;

@@ -1,7 +1,9 @@
 // What --unique, --keep and --duplicate-records mean for one key.
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "output/output_format.h"
@@ -30,6 +32,19 @@ struct DuplicateRule {
     return groups.get_group(left_key) == groups.get_group(right_key);
   }
 
+  // Returns kInvalidArgument if the normalized keys of two consecutive groups first differ in the
+  // padding of a text. `read --key` takes them for one value, but they may be two binary ids.
+  Status check_padding(std::string_view previous_key, std::string_view key) const;
+
+  // A field of fixed width that may hold a padded text, and lacks the suffix `:exact`.
+  struct PaddedField {
+    std::string name;
+    size_t key_offset = 0;
+    size_t length = 0;
+    bool is_descending = false;
+  };
+
+  std::vector<PaddedField> padded_fields;
   proto::Deduplication options;  // Canonical: equal for all spellings.
   sort::KeyGroups groups;
   Keep keep = Keep::kFirst;

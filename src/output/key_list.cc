@@ -8,12 +8,13 @@
 namespace rangesort::output {
 namespace {
 
-// Removes the first key and its line feed from `text`. A quoted value may have line feeds.
-std::string_view take_key(std::string_view& text, bool has_quotes) {
+// Removes the first key and one of `terminators` from `text`. A quoted value may have those.
+std::string_view take_key(std::string_view& text, std::string_view terminators, bool has_quotes) {
   size_t end = 0;
   bool is_quoted = false;
   bool may_open_quote = true;  // At a value's start, and in a doubled quote.
-  for (; end < text.size() && (is_quoted || text[end] != '\n'); ++end) {
+  for (; end < text.size() && (is_quoted || terminators.find(text[end]) == terminators.npos);
+       ++end) {
     const bool is_quote = has_quotes && text[end] == '"' && (is_quoted || may_open_quote);
     is_quoted ^= is_quote;
     may_open_quote = is_quote || text[end] == ',';
@@ -23,6 +24,14 @@ std::string_view take_key(std::string_view& text, bool has_quotes) {
   return key;
 }
 
+// A field of fixed width takes them literally, but an export has more likely added them.
+Status check_no_decoration(std::string_view key) {
+  if (!key.starts_with('"') && !key.starts_with('\t') && !key.ends_with('\t')) return {};
+  return absl::InvalidArgumentError(
+      "the key starts with a quote, or starts or ends with a tab: remove it, or write a value that "
+      "has it in 0x hex");
+}
+
 }  // namespace
 
 Result<KeyList> KeyList::parse(std::string_view text, const OutputFormat& format,
@@ -30,10 +39,12 @@ Result<KeyList> KeyList::parse(std::string_view text, const OutputFormat& format
   KeyList list(format);
   const bool has_line_key = format.is_text() && format.get_syntax().format.has_line_key();
   for (std::string_view remainder = text; !remainder.empty();) {
-    std::string_view key = take_key(remainder, format.is_text() && !has_line_key);
-    if (!has_line_key && key.ends_with('\r')) key.remove_suffix(1);
+    const std::string_view key =
+        take_key(remainder, has_line_key ? "\n" : "\r\n", format.is_text() && !has_line_key);
     if (!has_line_key && key.empty()) continue;
-    if (const Status status = list.add_key(key, hex_padding); !status.ok()) {
+    Status status = format.is_text() ? Status() : check_no_decoration(key);
+    if (status.ok()) status = list.add_key(key, hex_padding);
+    if (!status.ok()) {
       return make_error(StatusCode::kInvalidArgument, "--key-list line={}: {}",
                         1 + std::count(text.data(), key.data(), '\n'), get_message(status));
     }

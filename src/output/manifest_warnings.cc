@@ -40,6 +40,12 @@ void clear_file_lists(Manifest& manifest) {
   manifest.input_warning.clear();
 }
 
+std::string describe_rejected_records(const Manifest& manifest) {
+  if (manifest.rejected.record_count == 0) return "";
+  return fmt::format("lacks rejected_record_count={} that --max-bad-records has left out",
+                     manifest.rejected.record_count);
+}
+
 std::vector<std::string> get_manifest_warnings(const std::string& output_url,
                                                const Manifest& manifest) {
   std::vector<std::string> warnings;
@@ -58,6 +64,10 @@ std::vector<std::string> get_manifest_warnings(const std::string& output_url,
         fmt::format("output={} lacks the records of omitted_files: file_count={} were malformed or "
                     "unreadable, first file={}",
                     output_url, manifest.omitted_files.size(), manifest.omitted_files.front().url));
+  }
+  if (manifest.rejected.record_count > 0) {
+    warnings.push_back(
+        fmt::format("output={} {}", output_url, describe_rejected_records(manifest)));
   }
   if (!manifest.changed_files.empty()) {
     warnings.push_back(fmt::format(

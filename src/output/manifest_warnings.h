@@ -30,6 +30,9 @@ std::vector<LateFile> list_late_files(const Manifest& manifest);
 // Removes the late files that were listed in exactly one of the versions `held_files`.
 void remove_held_late_files(const FileVersions& held_files, Manifest& manifest);
 
+// Returns an empty string if the output's job has rejected no record.
+std::string describe_rejected_records(const Manifest& manifest);
+
 // Removes the late, changed, omitted and removed files, and the input warning.
 void clear_file_lists(Manifest& manifest);
 

@@ -9,10 +9,24 @@
 
 namespace rangesort::output {
 
+// What a read that listed the outputs had besides them, and what a read of their URLs inherits.
+struct PinnedSelection {
+  std::optional<uint64_t> since_version;
+  std::optional<uint64_t> shard_version;
+  bool is_root = false;  // All live partitions, of a dataset that also has expired ones.
+  // The partitions and outputs that were selected, but to which none of the URLs leads.
+  uint64_t omission_count = 0;
+  std::string first_omission;
+
+  // Returns the warning for the omissions, or an empty string.
+  std::string describe_omissions() const;
+};
+
 struct PinnedUrl {
   std::string text;
   std::string pin;  // Empty unless the argument is pinned.
   std::optional<uint64_t> version;
+  PinnedSelection selection;
 };
 
 PinnedUrl split_pinned_url(const std::string& argument);

@@ -1,27 +1,19 @@
 #include "output/record_difference.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include <algorithm>
 #include <condition_variable>
 #include <optional>
 #include <string>
 #include <thread>
-#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/mutex.h"
-#include "base/sizes.h"
 #include "base/threads.h"
 #include "output/record_visitor.h"
+#include "output/unmatched_records.h"
 
 namespace rangesort::output {
 namespace {
-
-// Not derived from --memory: a read of the insertions and one of the deletions must agree.
-constexpr size_t kMaxUnmatchedBytes = 128 * kMiB;
-constexpr size_t kEntryOverheadBytes = 128;
 
 // The rows of a read that runs on another thread, one chunk ahead.
 class RowCursor {
@@ -90,49 +82,6 @@ class RowCursor {
   std::jthread thread_;  // Last, so that it starts last and ends first.
 };
 
-// The records of one key that the other reader has not had so far.
-class UnmatchedRecords {
- public:
-  bool is_full() const { return size_bytes_ > kMaxUnmatchedBytes; }
-
-  void add_record(ChangeKind kind, std::string_view record) {
-    const auto [position, is_new] =
-        entries_.try_emplace(std::string(record), Entry{0, next_order_++});
-    if (is_new) size_bytes_ += record.size() + kEntryOverheadBytes;
-    position->second.count += kind == ChangeKind::kInsert ? 1 : -1;
-    if (position->second.count != 0) return;
-    size_bytes_ -= record.size() + kEntryOverheadBytes;
-    entries_.erase(position);
-  }
-
-  Status flush_records(const ChangeVisitor& visit_change) {
-    if (entries_.empty()) return {};
-    std::vector<std::tuple<ChangeKind, uint64_t, std::string_view, int64_t>> changes;
-    changes.reserve(entries_.size());
-    for (const auto& [record, entry] : entries_) {
-      changes.emplace_back(entry.count < 0 ? ChangeKind::kDelete : ChangeKind::kInsert, entry.order,
-                           record, std::abs(entry.count));
-    }
-    std::ranges::sort(changes);
-    for (auto [kind, order, record, count] : changes) {
-      while (count-- > 0) RS_RETURN_IF_ERROR(visit_change(kind, record));
-    }
-    entries_.clear();
-    size_bytes_ = 0;
-    return {};
-  }
-
- private:
-  struct Entry {
-    int64_t count;  // Insertions less deletions.
-    uint64_t order;
-  };
-
-  absl::flat_hash_map<std::string, Entry> entries_;
-  uint64_t next_order_ = 0;
-  size_t size_bytes_ = 0;
-};
-
 // Both cursors advance together, so that records in the same order need no memory.
 Status visit_common_key(const std::string& key, RowCursor& earlier, RowCursor& later,
                         UnmatchedRecords& unmatched, const ChangeVisitor& visit_change) {
@@ -141,9 +90,8 @@ Status visit_common_key(const std::string& key, RowCursor& earlier, RowCursor& l
     const bool has_later = later.has_key(key);
     if (!has_earlier && !has_later) return unmatched.flush_records(visit_change);
     if (!has_earlier || !has_later || earlier.get_record() != later.get_record()) {
-      if (has_earlier) unmatched.add_record(ChangeKind::kDelete, earlier.get_record());
-      if (has_later) unmatched.add_record(ChangeKind::kInsert, later.get_record());
-      if (unmatched.is_full()) RS_RETURN_IF_ERROR(unmatched.flush_records(visit_change));
+      if (has_earlier) RS_RETURN_IF_ERROR(unmatched.add_record(earlier.get_record(), -1));
+      if (has_later) RS_RETURN_IF_ERROR(unmatched.add_record(later.get_record(), 1));
     }
     if (has_earlier) RS_RETURN_IF_ERROR(earlier.advance_row());
     if (has_later) RS_RETURN_IF_ERROR(later.advance_row());

@@ -20,9 +20,8 @@ constexpr std::string_view get_change_name(ChangeKind kind) {
 using ChangeVisitor = std::function<Status(ChangeKind kind, std::string_view record)>;
 
 // Visits, in key order, the selected records that `earlier` has more often than `later`, and the
-// reverse. A null reader has no records. Of one key, deletions come first. Only if the changes of
-// one key exceed 128 MiB, they are visited in several such groups, and a record that both readers
-// have may be deleted and inserted. Requires: the readers' formats can be merged.
+// reverse. A null reader has no records. Of one key, deletions come first. Beyond 128 MiB, the
+// changes of one key go to temporary files. Requires: the readers' formats can be merged.
 Status visit_difference(const OutputReader* earlier, const OutputReader* later,
                         const RecordSelection& selection, const ChangeVisitor& visit_change);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "console/console.h"
+#include "console/progress_display.h"
 #include "dataset/name_patterns.h"
 #include "dataset/record_totals.h"
 #include "dataset/snapshot.h"
@@ -33,11 +34,19 @@ Result<SelectedOutputs> select_outputs(OutputSelection& selection, const ExportO
                     options.partition_glob);
 }
 
-Status check_no_warnings(const OutputSelection& selection) {
-  std::vector<std::string> warnings = selection.list_warnings(/*has_outputs=*/false);
-  std::ranges::move(selection.list_warnings(/*has_outputs=*/true), std::back_inserter(warnings));
-  if (warnings.empty()) return {};
-  return make_error(StatusCode::kFailedPrecondition, "--strict: {}", absl::StrJoin(warnings, "; "));
+// Returns what the job cannot learn from the URLs of its outputs.
+Result<std::vector<std::string>> report_omissions(OutputSelection& selection, bool is_strict) {
+  RS_RETURN_IF_ERROR(selection.find_unlogged_outputs());
+  std::vector<std::string> messages;
+  for (dataset::SelectionWarning& warning : selection.list_warnings()) {
+    if (is_strict || warning.is_omission) messages.push_back(std::move(warning.message));
+  }
+  if (is_strict && !messages.empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "--strict: {}",
+                      absl::StrJoin(messages, "; "));
+  }
+  for (const std::string& message : messages) console::print_warning(message);
+  return messages;
 }
 
 // Returns the version that an existing export has, if the selected partitions have the same totals.
@@ -108,7 +117,7 @@ Result<ExportResult> export_partitions(const ExportOptions& options,
   // An earlier version may have been exported before its vacuum.
   if (!options.version || !absl::IsFailedPrecondition(outputs.status()))
     RS_RETURN_IF_ERROR(outputs.status());
-  if (options.is_strict) RS_RETURN_IF_ERROR(check_no_warnings(selection));
+  RS_ASSIGN_OR_RETURN(const auto omissions, report_omissions(selection, options.is_strict));
   JobCluster cluster(cluster_options, options.root_url, stop, options.output_url);
   if (!options.version && !cluster.is_local()) {
     // An interrupted command has left it, and the dataset may have a later version by now.
@@ -129,6 +138,7 @@ Result<ExportResult> export_partitions(const ExportOptions& options,
   RS_ASSIGN_OR_RETURN(proto::JobRequest request,
                       make_merge_request(selection, *outputs, options.merge));
   request.set_output_url(options.output_url);
+  request.mutable_input_warnings()->Assign(omissions.begin(), omissions.end());
   if (options.deduplication) *request.mutable_deduplication() = *options.deduplication;
   RS_RETURN_IF_ERROR(output::normalize_deduplication(request));
   cluster.complete_request(request);

@@ -47,6 +47,11 @@ Result<RangeDeduplicator::Bytes> RangeDeduplicator::add_record(std::string_view 
   if (kept.ok()) [[likely]] {
     return kept;
   }
+  if (absl::IsInvalidArgument(kept.status()) && get_attached_path(kept.status()).empty()) {
+    proto::TaskFailure failure;
+    failure.set_cause(proto::TaskFailure::INPUT_MALFORMED);
+    return attach_failure(kept.status(), failure);
+  }
   return attach_failure_cause(kept.status(), ErrorSource::kScratch);
 }
 

@@ -152,7 +152,8 @@ class Workload:
         checksum = sum(map(xxhash.xxh3_64_intdigest, expected.records)) % 2**64
         self.check_promise("manifest_totals", (manifest["record_count"], manifest["checksum"])
                            == (len(expected), f"{checksum:016x}"), url)
-        self.check_selections([url], expected, key)
+        pinned_urls = self.run_command("read", url, "--list-outputs").stdout.decode().splitlines()
+        self.check_selections(pinned_urls, expected, key)
         return manifest
 
     def check_selections(self, arguments: list[Any], expected: Table, key: Key) -> None:

@@ -95,6 +95,20 @@ table = rangesort.SortedOutput({dataset.url!r}, since={version}).read_batches().
                           "table['_change'].to_pylist()") == ["delete", "insert"]
 
 
+@pytest.mark.parametrize(("members", "is_refused"), [
+    ('"_change" : 1', True), ('"\\u005fchange":1', True), ('"note":"_change"', False),
+    ('"note":{"_change":"\\"}"}', False)])
+def test_json_record_gets_no_second_change_member(cluster, storage, members, is_refused):
+    record = f'{{"id":1,{members}}}\n'.encode()
+    storage.write_file("scans/d1/a.jsonl", record)
+    root = storage.get_url("sorted")
+    cluster.run_command("dataset", "sync", "--input", storage.get_url("scans/{partition}"),
+                        "--output", root, "--key", "id:int", "--workers", 1)
+    result = cluster.run_command("read", root, "--since", 0, expected_status=2 * is_refused)
+    assert result.stdout == (b"" if is_refused else record[:-2] + b',"_change":"insert"}\n')
+    assert cluster.run_command("read", root, "--since", 0, "--changes", "insert").stdout == record
+
+
 def test_feed_reads_no_unchanged_output(nights):
     nights.sort_new_files(f"{FIRST}/a.dat", f"{SECOND}/a.dat", f"{THIRD}/a.dat", f"{THIRD}/b.dat")
     version = nights.get_version()

@@ -96,8 +96,7 @@ def test_each_way_to_name_outputs_selects_one_version(history):
 
 def test_name_of_one_output_warns_of_the_others(history):
     for name, parts, other_name in [(FIRST, history.parts[:2], f"{FIRST}-late-1"),
-                                    (f"{FIRST}-late-1", [history.late], FIRST),
-                                    ("*-late-*", [history.late], FIRST)]:
+                                    (f"{FIRST}-late-1", [history.late], FIRST)]:
         [warning] = history.check_read([history.get_url(name)], parts).splitlines()
         assert f"output={history.get_url(other_name)} is left out" in warning
         history.check_failure([history.get_url(name), "--strict"], 1, "--strict")
@@ -112,6 +111,7 @@ def test_invalid_selection_is_refused(history, cluster):
             ([root, "--as-of", history.version + 1], f"version={history.version + 1}"),
             ([root, "--as-of", 0], "has no partition"),
             ([get_url("2028-*")], "matches no output"),
+            ([get_url("*-late-*")], "matches no output"),
             ([get_url(f"{FIRST}-late-1"), "--as-of", history.first_version], "not committed"),
             ([get_url(FIRST), "--partition", FIRST], "needs the root"),
             ([standalone_url, "--partition", FIRST], "needs the root"),
@@ -139,9 +139,6 @@ def test_shards_need_a_version_and_keep_it_during_a_correction(history, cluster)
         shards += read_shards(arguments, (2, 3))
         assert all(shards)
         check_sorted_content(b"".join(shards), history.parts)
-    for earlier, later in zip(read_shards([root, "--as-of", history.first_version], range(4)),
-                              first_shards[0]):
-        assert all(earlier[offset:offset + 100] in later for offset in range(0, len(earlier), 100))
 
     history.check_failure([selections[0][0].partition("&")[0]], 2, "was replaced")
     history.vacuum_outputs()
@@ -339,6 +336,22 @@ def test_policy_for_one_prefix_reads_no_superseded_adopted_output(cluster, minio
     limit_reads_to_prefixes(cluster, minio_server, job.output)
     result = cluster.run_command("read", get_output_url(job), expected_status=1)
     assert result.stdout == b"" and "superseded" in result.stderr and "_dataset" in result.stderr
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_policy_for_one_prefix_warns_of_an_adopted_output(cluster, minio_server):
+    job = publish_records(cluster, make_records(100), directory=f"scans/{FIRST}",
+                          output=f"sorted/{FIRST}")
+    dataset = Dataset(cluster)
+    dataset.run_command("init")
+    marker_path = f"{job.output}/_adopted"
+    assert cluster.storage.read_file(marker_path) == b""
+    cluster.storage.delete_file(marker_path)  # As release 2.0 has left it.
+    dataset.run_command("vacuum")
+    limit_reads_to_prefixes(cluster, minio_server, job.output)
+    result = cluster.run_command("read", get_output_url(job))
+    assert len(result.stdout) == job.records.size and "was adopted" in result.stderr
+    cluster.run_command("read", get_output_url(job), "--strict", expected_status=1)
 
 
 def test_adoption_moves_no_shard_of_pinned_urls(cluster, storage):

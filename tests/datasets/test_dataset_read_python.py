@@ -66,13 +66,15 @@ def test_shard_needs_a_version_that_all_processes_share(cluster):
     check_sorted_content(first_shard + read_shard(1), history.parts)
 
 
-def test_shard_of_standalone_outputs_needs_their_names(cluster, storage):
+def test_shard_of_standalone_outputs_needs_their_pinned_urls(cluster, storage):
     for index in range(2):
         publish_records(cluster, make_scans(), directory=f"in-{index}", output=f"day-{index}")
     glob = storage.get_url("day-*")
-    with pytest.raises(ValueError, match="pinned_urls"):
-        rangesort.SortedOutput(glob).read_records(shard=(0, 2))
-    assert next(rangesort.SortedOutput(*rangesort.find_outputs(glob)).read_records(shard=(0, 2)))
+    for urls in ([glob], rangesort.find_outputs(glob)):
+        output = rangesort.SortedOutput(*urls)
+        with pytest.raises(ValueError, match="pinned_urls"):
+            output.read_records(shard=(0, 2))
+        assert next(rangesort.SortedOutput(*output.pinned_urls).read_records(shard=(0, 2)))
 
 
 def test_warnings_and_errors_have_their_documented_types(cluster, storage):
@@ -92,7 +94,10 @@ def test_warnings_and_errors_have_their_documented_types(cluster, storage):
     with warnings.catch_warnings(record=True) as caught:
         warnings.simplefilter("always")
         rangesort.SortedOutput(*rangesort.find_outputs(history.get_url("2027-*")))
-    assert ["has expired" in str(item.message) for item in caught] == [True]
+    found_message, opened_message = (str(item.message) for item in caught)
+    assert "has expired" in found_message and f"partition={SECOND}" in opened_message
+    with pytest.raises(FileNotFoundError):
+        rangesort.find_outputs(f"{root}-absent")
 
     storage.write_file(f"sorted/_dataset/log/{history.dataset.get_version() + 1:020}.json",
                        b'{"format_version": 99}')

@@ -16,7 +16,7 @@ from support.checker import read_manifest
 from support.cluster import REPOSITORY
 from support.datasets import Dataset
 from support.outputs import (DAMAGES, HOT_PARCEL_ID, convert_to_release_1_0, damage_range,
-                             get_output_url, make_skewed_records, publish_records,
+                             get_output_url, make_skewed_records, pin_urls, publish_records,
                              serialize_manifest)
 from support.text_records import TextJob, check_text_output
 from support.records import make_random_records, sort_records
@@ -96,7 +96,8 @@ def test_reader_selects_by_key_of_any_type(cluster, key, formats):
 
 def test_reader_and_command_agree_on_shards(cluster):
     url = get_output_url(publish_records(cluster, make_skewed_records()))
-    output = rangesort.SortedOutput(f"{url}/")
+    [url] = pin_urls(cluster, f"{url}/")
+    output = rangesort.SortedOutput(url)
     for from_key, options in [(None, []), (HOT_PARCEL_ID, ["--from", f"0x{HOT_PARCEL_ID.hex()}"])]:
         for index in range(7):
             arrays = output.read_arrays(from_key=from_key, shard=(index, 7), dtype=(np.uint8, 100))
@@ -109,20 +110,21 @@ def test_without_block_checksums_one_shard_checks_a_file_that_several_share(clus
     job = publish_records(cluster, make_skewed_records(hot_fraction=0))
     convert_to_release_1_0(job)
     url = damage_range(job, range_index, "corrupt")
-    results = [cluster.run_command("read", get_output_url(job), "--shard", f"{index}/17",
+    [pinned_url] = pin_urls(cluster, get_output_url(job))
+    results = [cluster.run_command("read", pinned_url, "--shard", f"{index}/17",
                                    expected_status=None) for index in range(17)]
     [shard_index] = [index for index, result in enumerate(results) if result.returncode != 0]
     assert url in results[shard_index].stderr
     assert all("has no block checksums" in result.stderr for result in results)
     with pytest.warns(rangesort.OutputWarning, match="has no block checksums"):
-        output = rangesort.SortedOutput(get_output_url(job))
+        output = rangesort.SortedOutput(pinned_url)
     with pytest.raises(rangesort.DataLossError, match="checksum="):
         list(output.read_arrays(shard=(shard_index, 17)))
 
 
 def test_reader_refuses_invalid_arguments(cluster, storage):
     job = publish_records(cluster, make_random_records(0))
-    output = rangesort.SortedOutput(get_output_url(job))
+    output = rangesort.SortedOutput(*pin_urls(cluster, get_output_url(job)))
     assert list(output.read_records(prefix="P", shard=(1, 3))) == []
     for arguments in [{"shard": (3, 3)}, {"prefix": "P" * 21}, {"prefix": ""}, {"dtype": "S99"},
                       {"from_key": ("P", 2**63)}, {"to_key": ("P", 1, 2)}]:

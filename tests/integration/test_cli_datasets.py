@@ -10,6 +10,7 @@ import pytest
 
 from support.checker import check_output
 from support.cluster import BINARY
+from support.outputs import pin_urls
 from support.records import Job, read_records, sort_records
 
 
@@ -89,8 +90,10 @@ def test_ranges_lists_urls_and_decoded_keys(cluster, storage, records, output_ur
 
 
 def test_read_selects_records(cluster, records, output_url):
+    [pinned_url] = pin_urls(cluster, output_url)
+
     def read_output(*options):
-        return cluster.run_command("read", output_url, *options).stdout
+        return cluster.run_command("read", pinned_url, *options).stdout
 
     lower, upper = records[2000], records[8000]
     assert read_output() == b"".join(records)

@@ -11,7 +11,8 @@ import zstandard
 import rangesort
 from support.checker import check_output, read_manifest
 from support.gated_job import GatedJob
-from support.outputs import HOT_PARCEL_ID, get_output_url, make_skewed_records, publish_records
+from support.outputs import (HOT_PARCEL_ID, get_output_url, make_skewed_records, pin_urls,
+                             publish_records)
 from support.records import create_job, make_random_records, make_records, sort_records
 from support.s3_proxy import Request, insert_s3_proxy, make_error_action
 from support.zstd_files import ZSTD_OPTIONS, decompress, split_frames
@@ -86,6 +87,7 @@ def test_readers_give_the_results_of_raw_outputs(cluster, codec):
         for compression in ("none", codec))
     late = get_output_url(publish_records(cluster, make_records(5000, 1000, seed=5),
                                           directory="late-input", output="late"))
+    raw, compressed, late = (pin_urls(cluster, url)[0] for url in (raw, compressed, late))
     hot_key = f"0x{HOT_PARCEL_ID.hex()}"
     for options in [(), ("--key", hot_key), ("--from", hot_key), ("--shard", "1/3"),
                     ("--format", "csv"), (late,), (late, "--shard", "0/2")]:

@@ -152,6 +152,7 @@ def test_readers_select_and_print_numbers(cluster, storage, monkeypatch, type_na
         assert list(output.read_records(key_list=[value])) == matches
         assert tuple(output.read_records(from_key=value)) == records[start:]
         assert tuple(output.read_records(to_key=value)) == records[:start]
+    output = rangesort.SortedOutput(*output.pinned_urls)
     assert sum((tuple(output.read_records(shard=(index, 5))) for index in range(5)), ()) == records
     for text in ("1x", "1" * 400):
         assert "expected" in cluster.run_command("read", url, "--key", text,

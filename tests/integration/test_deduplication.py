@@ -10,7 +10,7 @@ from support.checker import check_no_output, read_manifest
 from support.cluster import BINARY
 from support.duplicates import (FORMAT_NAMES, RULES, Rule, Sample, check_content,
                                 check_deduplicated_output)
-from support.outputs import serialize_manifest
+from support.outputs import pin_urls, serialize_manifest
 from support.text_records import TextJob
 
 INVALID_STATUS = 2
@@ -181,7 +181,7 @@ def test_reader_drops_what_a_job_would(cluster, storage, monkeypatch, format_nam
     url = storage.get_url("output")
     for rule in RULES.values():
         expected = sample.deduplicate_records(rule)
-        options = (url, *sample.get_rule_options(rule))
+        options = (*pin_urls(cluster, url), *sample.get_rule_options(rule))
         check_content(cluster.run_command("read", *options).stdout, expected, sample.header)
         check_content(b"".join(cluster.run_command(
             "read", *options, "--no-header", "--shard", f"{index}/4").stdout
@@ -288,3 +288,25 @@ def test_dataset_adopts_no_deduplicated_output(cluster, storage):
     result = cluster.run_command("dataset", "init", storage.get_url("merged"),
                                  expected_status=INVALID_STATUS)
     assert "its source files have record_count=3000" in result.stderr
+
+
+@pytest.mark.parametrize("order", ["", ":desc"])
+def test_text_with_two_paddings_is_refused_unless_it_is_exact(cluster, storage, order):
+    def run_sort(name, ids, *options, **arguments):
+        storage.write_file(f"{name}.dat", b"".join(b"A%b%03d" % (value, index)
+                                                   for index, value in enumerate(ids)))
+        return cluster.run_command(
+            "sort", "--input", storage.get_url(f"{name}.dat"), "--output", storage.get_url(name),
+            "--record-size", 8, "--key", f"depot=0:1,id=1:4{order}", "--workers", 1, *options,
+            **arguments)
+
+    text_ids = [b"AB  ", b"ABC ", b"AB\0\0", b"ABC "]
+    assert "id:exact" in run_sort("refused", text_ids, "--unique", "depot,id",
+                                  expected_status=1).stderr
+    run_sort("exact", text_ids, "--unique", "depot,id:exact")
+    assert len(cluster.run_command("read", storage.get_url("exact")).stdout) == 3 * 8
+    assert "id:exact" in cluster.run_command("read", storage.get_url("exact"), "--unique",
+                                             "depot,id", expected_status=2).stderr
+    run_sort("binary", [number.to_bytes(4, "big") for number in range(0, 0x4000, 0x20)],
+             "--unique", "depot,id")
+    assert len(cluster.run_command("read", storage.get_url("binary")).stdout) == 0x200 * 8

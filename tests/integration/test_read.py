@@ -9,7 +9,7 @@ import pytest
 
 from support.checker import read_manifest
 from support.outputs import (DAMAGES, HOT_PARCEL_ID, damage_range, get_output_url,
-                             make_skewed_records, publish_records)
+                             make_skewed_records, pin_urls, publish_records)
 from support.records import sort_records
 
 pytestmark = pytest.mark.all_storages
@@ -46,8 +46,9 @@ def test_selects_by_interval_and_prefix(cluster):
 def test_shards_hold_each_parcel_once(cluster):
     job = publish_records(cluster, make_skewed_records(90_000))
     assert any(entry["continues_previous"] for entry in read_manifest(job)["ranges"])
+    [url] = pin_urls(cluster, get_output_url(job))
     for shard_count in (1, 4, 11):
-        shards = [read_output(cluster, job, "--shard", f"{index}/{shard_count}")
+        shards = [cluster.run_command("read", url, "--shard", f"{index}/{shard_count}").stdout
                   for index in range(shard_count)]
         assert b"".join(shards) == sort_records(job.records, job.key).tobytes()
         assert sum(HOT_PARCEL_ID in shard for shard in shards) == 1

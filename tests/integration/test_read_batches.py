@@ -37,7 +37,8 @@ def test_batches_have_typed_key_fields_and_columns(cluster):
 def test_shards_of_many_batches_are_in_order(cluster):
     job = publish_records(cluster, make_records(200_000), range_count=1, columns="tail=92:8:int-be")
     assert evaluate(cluster, job, """[
-        value for index in range(2) for batch in output.read_batches(shard=(index, 2))
+        value for index in range(2)
+        for batch in rangesort.SortedOutput(*output.pinned_urls).read_batches(shard=(index, 2))
         for value in batch["tail"].to_pylist()]""") == sort_records(
             job.records, job.key)[:, 92:].copy().view(">i8").ravel().tolist()
 

@@ -51,8 +51,8 @@ def test_exact_key_matches_either_padding_and_no_longer_value(cluster, direction
         expected_rows = [row for row in rows if re.fullmatch(pattern, row)]
         assert len(expected_rows) == expected_count
         assert list(output.read_records(key=key)) == expected_rows
-        assert b"".join(cluster.run_command("read", url, "--key", ",".join(key), "--shard",
-                                            f"{index}/2").stdout
+        assert b"".join(cluster.run_command("read", *output.pinned_urls, "--key", ",".join(key),
+                                            "--shard", f"{index}/2").stdout
                         for index in range(2)) == b"".join(expected_rows)
 
 
@@ -82,7 +82,7 @@ def test_short_leading_value_matches_either_padding_in_every_condition(cluster, 
         assert list(output.read_records(
             **{name: ("P1", time) for name, time in bounds.items()})) == expected_rows
         options = [f"--{name.removesuffix('_key')}=P1,{time}" for name, time in bounds.items()]
-        assert b"".join(cluster.run_command("read", output.url, *options, "--shard",
+        assert b"".join(cluster.run_command("read", *output.pinned_urls, *options, "--shard",
                                             f"{index}/2").stdout
                         for index in range(2)) == b"".join(expected_rows)
 

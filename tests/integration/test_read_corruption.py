@@ -9,7 +9,7 @@ import pytest
 
 import rangesort
 from support.checker import read_manifest
-from support.outputs import (get_output_url, make_skewed_records, publish_records,
+from support.outputs import (get_output_url, make_skewed_records, pin_urls, publish_records,
                              remove_added_members, serialize_manifest)
 from support.process import USES_SANITIZER
 from support.records import make_records, sort_records
@@ -27,24 +27,30 @@ class Reads:
     def __init__(self, cluster, job):
         self.cluster = cluster
         self.url = get_output_url(job)
+        [self.pinned_url] = pin_urls(cluster, self.url)
         self.records = sort_records(job.records, job.key)
         self.shards = [self.read_with_command({"shard": (index, SHARD_COUNT)})[0]
                        for index in range(SHARD_COUNT)]
         assert b"".join(self.shards) == self.records.tobytes()
+
+    def select_url(self, conditions):
+        return self.pinned_url if "shard" in conditions else self.url
 
     def read_with_command(self, conditions):
         """Returns the printed records, and whether the read failed."""
         options = [part for name, value in conditions.items() for part in (
             f"--{name.removesuffix('_key')}",
             "/".join(map(str, value)) if name == "shard" else f"0x{value.hex()}")]
-        result = self.cluster.run_command("read", self.url, *options, expected_status=None)
+        result = self.cluster.run_command("read", self.select_url(conditions), *options,
+                                          expected_status=None)
         assert result.returncode in (0, 1, 2) and (result.returncode == 0 or result.stderr)
         return result.stdout, result.returncode != 0
 
     def read_with_package(self, conditions):
         parts = []
         try:
-            for array in rangesort.SortedOutput(self.url).read_arrays(dtype="V100", **conditions):
+            output = rangesort.SortedOutput(self.select_url(conditions))
+            for array in output.read_arrays(dtype="V100", **conditions):
                 parts.append(array.tobytes())
         except (rangesort.DataLossError, NotImplementedError):
             return b"".join(parts), True

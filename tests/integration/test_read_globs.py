@@ -11,7 +11,7 @@ import rangesort
 from support.cluster import BINARY
 from support.gated_job import GatedJob
 from support.inputs import InputTree
-from support.outputs import get_output_url, publish_records
+from support.outputs import get_output_url, pin_urls, publish_records
 from support.process import wait_until
 from support.reader_warnings import call_with_warnings, list_warnings
 from support.records import KEY, Job, create_job, encode_integers, make_records, sort_records
@@ -41,6 +41,7 @@ def make_parcel_records(parcel_numbers, seed):
 
 def read_shard(cluster, urls, index):
     """Returns the records of a shard, on which both readers agree."""
+    urls = pin_urls(cluster, *urls)
     output, _ = call_with_warnings(rangesort.SortedOutput, *urls)
     records = list(output.read_records(shard=(index, SHARD_COUNT)))
     assert cluster.run_command("read", *urls, "--shard",
@@ -72,13 +73,13 @@ def test_late_output_moves_no_record_to_another_shard(cluster, first_numbers, la
 
 @pytest.mark.all_storages
 @pytest.mark.parametrize("new_name", ["03-01-late-1", "03-02"])
-def test_shard_of_glob_fails_once_another_output_matches(cluster, storage, new_name):
+def test_shard_of_glob_needs_pinned_urls(cluster, storage, new_name):
     cluster.start(1)
     parts = [make_records(1000), make_records(300, seed=3)]
     glob_url = storage.get_url("sorted/03-*")
     urls = [publish_night(cluster, "03-01", parts[0])]
-    result = cluster.run_command("read", glob_url, "--shard", f"0/{SHARD_COUNT}")
-    assert (result.stdout, result.stderr) == (b"".join(read_shard(cluster, urls, 0)), "")
+    result = cluster.run_command("read", glob_url, "--shard", f"0/{SHARD_COUNT}", expected_status=2)
+    assert result.stdout == b"" and "--list-outputs" in result.stderr
 
     urls.append(publish_night(cluster, new_name, parts[1]))
     result = cluster.run_command("read", glob_url, "--shard", f"1/{SHARD_COUNT}", expected_status=2)

@@ -7,7 +7,7 @@ import pytest
 
 import rangesort
 from support.checker import read_manifest
-from support.outputs import damage_range, get_output_url, publish_records
+from support.outputs import damage_range, get_output_url, pin_urls, publish_records
 from support.records import KEY, make_records, sort_records
 from support.text_outputs import encode_row, encode_rows, get_order, make_scans, sort_scans
 
@@ -40,7 +40,7 @@ def test_sparse_and_dense_lists_select_their_parcels(cluster, compression):
             records = sort_records(np.vstack([job.records for job in jobs[:count]]), KEY)
             expected = records[np.isin(records[:, 12:20].copy().view(">u8").ravel(), numbers)]
             assert read_keys(cluster, urls[:count], content).stdout == expected.tobytes()
-        output = rangesort.SortedOutput(*urls)
+        output = rangesort.SortedOutput(*pin_urls(cluster, *urls))
         assert b"".join(record for index in range(3) for record in output.read_records(
             key_list=parcel_ids, shard=(index, 3))) == expected.tobytes()
 
@@ -117,3 +117,11 @@ def test_invalid_list_is_refused(cluster):
     cluster.run_command("read", url, "--key-list", cluster.directory / "absent", expected_status=2)
     with pytest.raises(TypeError, match="iterable of keys"):
         rangesort.SortedOutput(url).read_records(key_list="keys.txt")
+
+
+def test_keys_that_an_export_has_decorated_are_refused(cluster):
+    url = get_output_url(publish_records(cluster, make_records(10)))
+    for content in (b'"P001"\n', b"P001\t\n"):
+        assert "line=1" in read_keys(cluster, [url], content, expected_status=2).stderr
+    with open(cluster.directory / "keys.txt") as file, pytest.raises(TypeError, match="key_list"):
+        rangesort.SortedOutput(url).read_records(key_list=file)

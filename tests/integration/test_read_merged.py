@@ -14,7 +14,7 @@ from support.checker import check_output
 from support.cluster import REPOSITORY
 from support.gated_job import GatedJob
 from support.outputs import (HOT_PARCEL_ID, damage_range, get_output_url, make_skewed_records,
-                             publish_records)
+                             pin_urls, publish_records)
 from support.records import (KEY, Job, create_job, make_random_records, make_records,
                              sort_records)
 from support.s3_proxy import insert_s3_proxy
@@ -48,6 +48,7 @@ def test_merged_read_equals_one_sort_of_all_records(cluster, boundaries, is_disj
     whole_url = get_output_url(publish_records(cluster, records))
     assert read_with_both(cluster, urls) == sort_records(records, KEY).tobytes()
 
+    urls, [whole_url] = pin_urls(cluster, *urls), pin_urls(cluster, whole_url)
     hot_key = f"0x{HOT_PARCEL_ID.hex()}"
     for options, conditions, shard_count in [
             ([], {}, 7), (["--from", f"{hot_key},0"], {"from_key": (HOT_PARCEL_ID, 0)}, 3),

@@ -182,7 +182,8 @@ def test_text_of_users_stays_text(cluster, storage, monkeypatch):
         os.rename(name, name := new_name)
         output = rangesort.SortedOutput(name)
         for value in values:
-            expected = [value.ljust(8, padding) + b"\1" for padding in (b"\0", b" ")]
+            paddings = [b"\0"] if min(value) < ord(" ") else [b"\0", b" "]
+            expected = [value.ljust(8, padding) + b"\1" for padding in paddings]
             assert list(output.read_records(key=value)) == expected
             assert list(output.read_records(prefix=(value, 1))) == expected
 

@@ -9,7 +9,7 @@ import pytest
 
 import rangesort
 from support.cluster import BINARY
-from support.outputs import get_output_url, publish_records
+from support.outputs import get_output_url, pin_urls, publish_records
 from support.records import make_records, sort_records
 from test_billing import run_example
 
@@ -22,6 +22,10 @@ def test_shard_of_pinned_url_fails_once_the_night_is_sorted_again(cluster, stora
     url = get_output_url(job)
     [pinned_url] = cluster.run_command("read", url, "--list-outputs").stdout.decode().splitlines()
     assert rangesort.SortedOutput(url).pinned_urls == [pinned_url]
+    result = cluster.run_command("read", url, "--shard", "0/2", expected_status=2)
+    assert result.stdout == b"" and "--list-outputs" in result.stderr
+    with pytest.raises(ValueError, match="pinned_urls"):
+        rangesort.SortedOutput(url).read_records(shard=(0, 2))
     first_shard = cluster.run_command("read", pinned_url, "--shard", "0/2").stdout
     second_shard = b"".join(rangesort.SortedOutput(pinned_url).read_records(shard=(1, 2)))
     assert first_shard + second_shard == sort_records(job.records, job.key).tobytes()
@@ -42,6 +46,7 @@ def make_id_records(parcel_ids, seed):
 
 def read_shards(cluster, urls, shard_count):
     """Returns the records of each shard, on which both readers agree."""
+    urls = pin_urls(cluster, *urls)
     output = rangesort.SortedOutput(*urls)
     shards = [list(output.read_records(shard=(index, shard_count))) for index in range(shard_count)]
     for index, shard in enumerate(shards):

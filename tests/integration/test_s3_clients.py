@@ -227,7 +227,7 @@ def test_python_glob_skips_an_empty_directory_marker(cluster, output_url):
 
 
 def test_shard_may_be_given_as_numpy_integers(output_url):
-    output = rangesort.SortedOutput(output_url)
+    output = rangesort.SortedOutput(*rangesort.SortedOutput(output_url).pinned_urls)
     assert (list(output.read_records(shard=(np.uint64(2), np.uint64(3))))
             == list(output.read_records(shard=(2, 3))))
 

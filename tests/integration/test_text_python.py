@@ -10,6 +10,7 @@ import rangesort.output
 
 from support.arrow_python import run_arrow_code
 from support.cluster import BINARY
+from support.outputs import pin_urls
 from support.text_outputs import COLUMNS, encode_row, get_order, make_scans, sort_scans
 from support.text_records import EXTENSIONS, TextJob
 
@@ -38,7 +39,7 @@ def test_records_by_key_and_shard(cluster, storage, monkeypatch, format_name):
     cluster.start(1)
     job = sort_scans(cluster, storage, format_name, rows, "--ranges", 2)
     rows.sort(key=get_order)
-    output = rangesort.SortedOutput(storage.get_url("output"))
+    output = rangesort.SortedOutput(*pin_urls(cluster, storage.get_url("output")))
     assert (output.header, output.manifest.format) == (job.header, format_name)
     assert len(output.field_names) == 2 and output.manifest.record_count == len(rows)
     assert list(output.read_records()) == job.sorted_records

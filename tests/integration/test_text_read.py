@@ -9,6 +9,7 @@ import random
 import pytest
 
 from support.checker import read_manifest
+from support.outputs import pin_urls
 from support.text_outputs import (encode_row, encode_rows, get_header, get_order, make_scans,
                                   sort_scans)
 from support.text_records import (BLOCK_BYTES, EXTENSIONS, TYPES, Field, TextJob,
@@ -16,7 +17,9 @@ from support.text_records import (BLOCK_BYTES, EXTENSIONS, TYPES, Field, TextJob
 
 
 def read_output(cluster, job, *options, **keywords):
-    return cluster.run_command("read", job.storage.get_url(job.output), *options, **keywords)
+    url = job.storage.get_url(job.output)
+    urls = pin_urls(cluster, url) if "--shard" in options else [url]
+    return cluster.run_command("read", *urls, *options, **keywords)
 
 
 def format_key(*values):
@@ -177,6 +180,7 @@ def test_outputs_are_merged_stably_under_one_header(cluster, storage, format_nam
             format_name, rows)
     assert cluster.run_command("read", *urls, "--key", "hub").stdout == encode_rows(
         format_name, [row for row in rows if row[0] == "hub"])
+    urls = pin_urls(cluster, *urls)
     shards = [cluster.run_command("read", *urls, "--no-header", "--shard", f"{index}/3").stdout
               for index in range(3)]
     assert all(shards) and get_header(format_name) + b"".join(shards) == encode_rows(format_name,

@@ -38,6 +38,12 @@ def get_output_url(job):
     return job.storage.get_url(job.output)
 
 
+def pin_urls(cluster, *urls):
+    """Returns the URLs that the shards of a read of `urls` need."""
+    return json.loads(cluster.run_command("read", *urls, "--list-outputs", "--json",
+                                          "--duplicate-files", "keep").stdout)["outputs"]
+
+
 def serialize_manifest(manifest):
     """Returns the content of a manifest with these members and a valid manifest_checksum."""
     members = {name: value for name, value in manifest.items() if name != "manifest_checksum"}

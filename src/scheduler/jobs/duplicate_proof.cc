@@ -20,6 +20,10 @@ std::optional<std::string> verify_dropped_records(const proto::JobRecord& job,
     if (previous_key != nullptr && rule.is_same_group(*previous_key, file.first_key())) {
       return fmt::format("range_index={} may hold duplicates of the previous range", index);
     }
+    if (previous_key != nullptr) {
+      const Status status = rule.check_padding(*previous_key, file.first_key());
+      if (!status.ok()) return get_message(status);
+    }
     previous_key = &file.last_key();
   }
   return std::nullopt;

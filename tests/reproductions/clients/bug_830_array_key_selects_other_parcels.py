@@ -1,4 +1,5 @@
 """A binary id from read_arrays(), passed as `key`, also selects another id, or is refused."""
+# state: fixed
 
 import random
 import struct
