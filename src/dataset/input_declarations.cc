@@ -212,8 +212,9 @@ class InputMover {
                  ? std::nullopt
                  : find_moved_url(move_, entry.file().url());
     };
-    for (proto::PendingFile& entry :
-         std::ranges::stable_partition(entries, std::not_fn(find_new_url))) {
+    const auto first_moved =
+        std::stable_partition(entries.begin(), entries.end(), std::not_fn(find_new_url));
+    for (proto::PendingFile& entry : std::span(first_moved, entries.end())) {
       entry.mutable_file()->set_url(*find_new_url(entry));
       entry.clear_conditions_hash();
     }

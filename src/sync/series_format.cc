@@ -1,6 +1,6 @@
 #include "sync/series_format.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "dataset/partition_format.h"
 #include "dataset/partition_order.h"
@@ -21,8 +21,9 @@ Result<text::TextOptions> get_canonical_options(const proto::TextFormat& message
 // Returns null if the series has no other partition with records or an open transaction.
 const proto::Partition* find_series_format(const dataset::PartitionView& view) {
   const proto::Partition* open_partition = nullptr;
-  const auto partitions = dataset::list_ordered_partitions(view.snapshot);
-  for (const proto::Partition* other : std::views::reverse(partitions)) {
+  std::vector<const proto::Partition*> partitions = dataset::list_ordered_partitions(view.snapshot);
+  std::ranges::reverse(partitions);
+  for (const proto::Partition* other : partitions) {
     if (other->name() == view.partition.name() || other->series() != view.partition.series()) {
       continue;
     }
