@@ -12,4 +12,6 @@ It is what release 2.0 left of [bug 341](bug-341-lost-entry-without-output.md), 
 
 ## Attempts
 
-Not attempted in code. Only a file outside `_dataset` could show the loss. Writers that only tag or acknowledge need access to `_dataset` alone, so they could not write it; each opening would need another listing; and a live backup that copied it after the log would not open. A restore of the whole root loses the same changes, and no file can show that.
+The manual lets an operator give up lost entries by deleting their receipts, and the dataset must then open (bug 752). That leaves the same files as an earlier copy of `_dataset`, so no program can tell the two apart without a second record that the operator would have to delete too.
+
+Such a record was considered, and not built. Only a file outside `_dataset` could show the loss. Writers that only tag or acknowledge need access to `_dataset` alone, so they could not write it; each opening would need another listing; and a live backup that copied it after the log would not open. A restore of the whole root loses the same changes, and no file can show that.

@@ -24,3 +24,7 @@ Any sync finished an open correction or withdrawal. It thereby applied later con
 ## New members in a log of format 1
 
 Release 2.0 ignores unknown members of entries, and would write a checkpoint without them. New checkpoints have another suffix, and one precedes the first new entry, so a reader knows which old ones are whole. Ignoring all old checkpoints was simpler, but each reader of an unchanged dataset would replay its whole log.
+
+## Remaining
+
+The log takes no options while the partition has an open transaction. If a command adds an exclusion after a failed job, and cannot reach the cluster either, that exclusion is not recorded.
