@@ -26,4 +26,11 @@ inline std::string escape_glob(std::string_view text) {
                              {{"[", "[[]"}, {"*", "[*]"}, {"?", "[?]"}, {"\\", "\\\\"}});
 }
 
+// Returns whether one of `globs` spells `url`, as it is or escaped.
+bool has_exact_url(const auto& globs, const std::string& url) {
+  const std::string escaped_url = escape_glob(url);
+  return std::ranges::any_of(
+      globs, [&](const std::string& glob) { return glob == url || glob == escaped_url; });
+}
+
 }  // namespace rangesort

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/shell_quoting.h"
 #include "dataset/name_patterns.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
@@ -77,10 +78,13 @@ Status add_restoration(const std::string& root_url, const proto::Partition& part
   return {};
 }
 
-void end_acknowledgements(const proto::Partition& partition, PathMatcher& matcher,
+// A directory or a glob may be meant only for the withdrawn files in it.
+void end_acknowledgements(const proto::Partition& partition,
+                          std::span<const std::string> file_globs, PathMatcher& matcher,
                           std::vector<std::string>& urls, Changes& changes) {
   proto::PendingChange change;
   for (const proto::PendingFile& file : partition.pending_files()) {
+    if (!has_exact_url(file_globs, file.file().url())) continue;
     // A repeated command finds the file pending, and succeeds without a change.
     if (!matcher.match_path(file.file().url()) || !file.is_acknowledged()) continue;
     urls.push_back(file.file().url());
@@ -157,7 +161,7 @@ Result<std::vector<std::string>> restore_files(Log& log,
                         match_withdrawn_sources(log.get_root_url(), head, matcher));
     Changes changes;
     for (const proto::Partition& partition : head.partitions()) {
-      end_acknowledgements(partition, matcher, urls, changes);
+      end_acknowledgements(partition, file_globs, matcher, urls, changes);
       RS_RETURN_IF_ERROR(add_restoration(log.get_root_url(), partition, hashes, urls, changes));
     }
     RS_RETURN_IF_ERROR(matcher.check_file_globs("withdrawn or acknowledged"));

@@ -16,7 +16,7 @@ Result<std::vector<std::string>> acknowledge_files(Log& log, const std::string& 
                                                    const std::vector<std::string>& file_globs);
 
 // Lets a sync sort the content of the withdrawn sources that match, or whose copies do, again, and
-// makes the acknowledged files that match pending again. Returns the URLs of both.
+// makes the acknowledged files that a glob names exactly pending again. Returns the URLs of both.
 Result<std::vector<std::string>> restore_files(Log& log,
                                                const std::vector<std::string>& file_globs);
 

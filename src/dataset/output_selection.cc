@@ -187,10 +187,11 @@ bool OutputSelection::has_distinct_sources() const {
   };
   std::vector<const proto::Partition*> partitions = list_partitions();
   std::erase_if(partitions, [](const auto* partition) { return partition->outputs().empty(); });
+  const bool has_dataset_scope = get_snapshot().settings().identity_scope() == proto::SCOPE_DATASET;
   return std::ranges::none_of(partitions, [&](const proto::Partition* partition) {
     const bool is_independent =
-        partitions.size() > 1 &&
-        (partition->has_own_sources() || partition->series() != partitions[0]->series());
+        partitions.size() > 1 && ((partition->has_own_sources() && has_dataset_scope) ||
+                                  partition->series() != partitions[0]->series());
     return is_independent || std::ranges::any_of(partition->pending_files(), is_duplicated);
   });
 }

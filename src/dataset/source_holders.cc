@@ -37,7 +37,7 @@ Result<std::map<SourceKey, std::vector<HoldingFile>>> list_holding_files(
   };
   std::ranges::sort(holders, [&](const ContentHolder& left, const ContentHolder& right) {
     if (left.partition == right.partition) return get_url(left) < get_url(right);
-    return compare_partitions(*left.partition, *right.partition) < 0;
+    return std::is_lt(compare_partitions(*left.partition, *right.partition));
   });
   std::map<SourceKey, std::vector<HoldingFile>> files_by_source;
   for (const ContentHolder& holder : holders) {

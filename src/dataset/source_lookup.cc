@@ -366,7 +366,7 @@ class SourceLookup {
     const std::span<const proto::Partition* const> partitions = shared_partitions_;
     const size_t count = std::min(partitions.size(), kOverlapPartitionCount + 1);
     const size_t own_index = std::ranges::count_if(partitions, [&](const proto::Partition* other) {
-      return compare_partitions(*other, view_.partition) < 0;
+      return std::is_lt(compare_partitions(*other, view_.partition));
     });
     const size_t first_index = own_index - std::min(own_index, count / 2);
     return partitions.subspan(std::min(first_index, partitions.size() - count), count);
@@ -538,10 +538,7 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
 }
 
 bool has_exact_overlap_pattern(const proto::InputOptions& options, const std::string& url) {
-  const std::string glob = escape_glob(url);
-  return std::ranges::any_of(options.overlap_patterns(), [&](const std::string& pattern) {
-    return pattern == url || pattern == glob;
-  });
+  return has_exact_url(options.overlap_patterns(), url);
 }
 
 Result<std::vector<bool>> find_committed_content(const PartitionView& view,

@@ -106,6 +106,7 @@ PartitionTarget make_recorded_target(const proto::DatasetSnapshot& snapshot,
 
 Result<PartitionSelection> select_recorded_targets(const SyncOptions& options,
                                                    const proto::DatasetSnapshot& snapshot) {
+  if (!options.last_partition.empty()) return absl::InvalidArgumentError("--through needs --input");
   RS_ASSIGN_OR_RETURN(const auto names, match_partitions(snapshot, options.partition_globs));
   RS_ASSIGN_OR_RETURN(const auto rebuilt_names,
                       match_partitions(snapshot, options.rebuilt_partitions));

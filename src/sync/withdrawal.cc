@@ -133,10 +133,7 @@ class WithdrawalPlanner {
 
   // Refuses a file that the command names by itself, since it would seem to have been withdrawn.
   Status skip_file(const std::string& url, const std::string& reason) const {
-    const auto is_url = [&](const std::string& glob) {
-      return glob == url || glob == escape_glob(url);
-    };
-    if (std::ranges::any_of(options_.file_globs, is_url)) {
+    if (has_exact_url(options_.file_globs, url)) {
       return make_path_error(StatusCode::kInvalidArgument, url, "path={} {}", url, reason);
     }
     if (skipped_urls_.insert(url).second) {

@@ -76,7 +76,8 @@ def test_read_refuses_partitions_that_have_sorted_a_file_independently(nights, c
     directory = f"audit/{FIRST}" if cause == "second series" else FIRST
     nights.cluster.run_command(
         "dataset", "nightly", *nights.get_cluster_options(), "--key", KEY, "--stable",
-        "--input", nights.get_file_url(directory), "--output", f"{nights.url}/{name}")
+        "--input", nights.get_file_url(directory), "--output", f"{nights.url}/{name}",
+        *(("--duplicate-files", "keep") if cause == "undated input" else ()))
     assert "would be held twice" in nights.run_read(expected_status=2).stderr
     nights.check_records([records], "--partition", name)
     nights.check_records([records, records], "--duplicate-files", "keep")

@@ -90,6 +90,7 @@ def test_acknowledged_change_is_applied_only_after_its_restoration(dataset, reco
     run_step(dataset, ORIGINAL, "keep")
     dataset.run_sync(*REPLACE, "--allow-overlap", "*.dat", "--duplicate-files", "keep")
     dataset.check_records([records])
+    dataset.run_command("restore", "--file", dataset.get_file_url(FIRST), expected_status=2)
     dataset.run_command("restore", "--file", dataset.get_file_url(ORIGINAL))
     run_step(dataset, ORIGINAL, "replace")
     assert dataset.check_records([changed]) == ""

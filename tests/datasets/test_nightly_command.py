@@ -64,8 +64,10 @@ def test_cumulative_input_is_sorted_whole_each_night(cluster, nights):
     for day in (DAY, NEXT_DAY):
         paths.append(f"all/{day}.dat")
         nights.add_files(paths[-1])
-        run_nightly(cluster, nights.make_nightly_job(day).replace(inputs=("scans/all",)))
+        job = nights.make_nightly_job(day, "--identity-scope", "partition")
+        run_nightly(cluster, job.replace(inputs=("scans/all",)))
         nights.check_output(day, *paths)
+    nights.check_records([nights.expected_files[path] for path in (paths[0], *paths)])
 
 
 @pytest.mark.parametrize("option_format", ["--secret-file {secret}", "--secret-file={secret}",
