@@ -1,6 +1,9 @@
 #include "monitoring/next_steps.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
+
+#include <algorithm>
 
 #include "base/shell_quoting.h"
 #include "proto/persistent_state.h"
@@ -16,8 +19,18 @@ std::string get_resumption_step(const proto::JobStatus& job) {
   }
   if (job.state() == proto::PREPARED) return "run the same command without --prepare to finish";
   if (!job.bad_files().empty()) {
-    return "repair the bad files, or skip them with --exclude or --max-bad-files, and run the "
-           "command again";
+    // Only the defect of a text record has a line and a column. No dataset rejects records.
+    const auto has_bad_record = [](const proto::BadFile& file) {
+      return absl::StrContains(file.message(), ": line=") &&
+             absl::StrContains(file.message(), " column=");
+    };
+    const bool may_reject =
+        job.dataset_url().empty() && std::ranges::any_of(job.bad_files(), has_bad_record);
+    return fmt::format(
+        "repair the bad files, or skip them with --exclude or --max-bad-files, and run the command "
+        "again{}",
+        may_reject ? "; --max-bad-records leaves out malformed lines instead of their whole file"
+                   : "");
   }
   return job.error().retryable()
              ? "fix the cause and run the same command: finished work is kept"
