@@ -36,6 +36,12 @@ SymbolTable distribute_states(std::span<const uint32_t> counts, uint32_t state_c
     }
     ++shares[best];
   }
+  // Section 4.1.1 requires two symbols. libzstd accepts one, and other decoders do not.
+  if (std::ranges::count(shares, 0) + size_t{1} == shares.size()) {
+    const size_t symbol = std::ranges::max_element(shares) - shares.begin();
+    --shares[symbol];
+    ++shares[symbol == 0 ? 1 : 0];
+  }
   return shares;
 }
 
