@@ -1,14 +1,26 @@
 # Bug 716: timestamp zone after space refused
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Refusal of valid input
-
-Known issue: Timestamps with a space before the zone, such as BigQuery's `08:30:00 UTC`, fail the job.
-
 Found in release 2.0 by the model tester "public".
+
+## Symptom
+
+Timestamps with a space before the zone, such as BigQuery's `08:30:00 UTC`, fail the job.
+
+## Cause
+
+The parser took no space before the zone, and no `UTC`.
+
+## Fix
+
+It takes both.
+
+## Cost
+
+None.
 
 ## Tests
 

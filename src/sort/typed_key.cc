@@ -224,7 +224,12 @@ std::optional<TimeOfDay> parse_time_of_day(TextScanner& scanner) {
   }
   if (second == 60) time.nanoseconds += kNanosecondsPerSecond;
   time.seconds = std::chrono::seconds(3600 * hour + 60 * minute + std::min(second, 59U));
+  scanner.take_character<' '>();
   if (scanner.is_at_end() || scanner.take_character<'Z', 'z'>()) return time;
+  if (scanner.take_character<'U'>()) {
+    if (!scanner.take_character<'T'>() || !scanner.take_character<'C'>()) return std::nullopt;
+    return time;
+  }
 
   const bool is_west = scanner.take_character<'-'>();
   if (!(is_west || scanner.take_character<'+'>()) || !scanner.take_digit_pair(23, hour)) {
