@@ -10,6 +10,13 @@ Known issue: A CSV file that is cut inside its last field is sorted with a wrong
 
 Found in release 2.0 by the model tester "user".
 
+## Why it is open
+
+RFC 4180 lets the last record lack its terminator, and many producers write such files. A file that ends
+with `...,11` because it was cut has the bytes of a complete one whose last amount is 11. Refusing every
+unterminated file would refuse those producers. Refusing one whose neighbours are terminated would refuse
+one depot among others, every night. A checksum file, `--expect-records` or compression tells them apart.
+
 ## Tests
 
 - `tests/reproductions/user/bug_789_csv_cut_in_last_field_is_accepted.py`

@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "base/s3_url.h"
+#include "base/shell_quoting.h"
 #include "input/content_stream.h"
 #include "input/input_reader.h"
 #include "input/text_layout.h"
 #include "proto/input_file.h"
 #include "provenance/content_digest.h"
 #include "sort/byte_hash.h"
+#include "storage/url.h"
 #include "text/part_decoder.h"
 
 namespace rangesort::input {
@@ -139,16 +141,20 @@ class TextReader final : public text::RecordSink {
       RS_RETURN_IF_ERROR(check_columns(syntax_, file, *layout));
     }
     layout_ = *std::move(layout);
-    start_decoder(layout_.data_offset, UINT64_MAX, /*starts_file=*/true);
+    start_decoder(file, layout_.data_offset, UINT64_MAX, /*starts_file=*/true);
     const std::string head = std::exchange(head_, {});
     return decode_chunk(file, std::string_view(head).substr(layout_.data_offset));
   }
 
-  void start_decoder(uint64_t start_offset, uint64_t limit_offset, bool starts_file) {
+  void start_decoder(const proto::InputFile& file, uint64_t start_offset, uint64_t limit_offset,
+                     bool starts_file) {
     part_.set_start_offset(start_offset);
     if (starts_file) part_.set_first_line(layout_.first_data_line);
     digester_.emplace(starts_file, options_.sample_rates, syntax_.format.has_quoted_fields());
-    decoder_.emplace(syntax_.format, layout_, text::PartOptions{start_offset, limit_offset}, *this);
+    const text::PartOptions options = {
+        start_offset, limit_offset,
+        options_.refuses_ambiguous_records && needs_plausibility_checks(file)};
+    decoder_.emplace(syntax_.format, layout_, options, *this);
   }
 
   Status decode_chunk(const proto::InputFile& file, std::string_view chunk) {
@@ -167,6 +173,8 @@ class TextReader final : public text::RecordSink {
       const text::PartSummary& summary = decoder_->get_summary();
       *part_.mutable_fatal_defect() = make_bad_record(*summary.fatal_defect, summary.end_offset);
       lacks_memory_ = summary.lacks_memory;
+      if (summary.is_ambiguous)
+        *part_.mutable_fatal_defect()->mutable_message() += advise_inclusion(file);
     }
     if (!part_.has_fatal_defect()) return status;
     if (part_.first_line() > 0) {
@@ -194,7 +202,7 @@ class TextReader final : public text::RecordSink {
     if (const uint64_t end = extent.offset_bytes() + extent.size_bytes(); end < file.size_bytes()) {
       RS_ASSIGN_OR_RETURN(limit_offset, guess_start(end));
     }
-    start_decoder(start_offset, limit_offset, /*starts_file=*/extent.offset_bytes() == 0);
+    start_decoder(file, start_offset, limit_offset, /*starts_file=*/extent.offset_bytes() == 0);
     if (extent.offset_bytes() == 0 && hashes_bytes(file)) {
       RS_ASSIGN_OR_RETURN(const std::string head, read_content(file, 0, start_offset));
       byte_hasher_.add_bytes(std::as_bytes(std::span(head)));
@@ -295,6 +303,15 @@ Status read_text_extents(const storage::ExtentList& extents, const text::RecordS
   const bool is_part = extents.size() == 1 && !proto::is_compressed(extents[0].file()) &&
                        !storage::is_whole_file(extents[0]);
   return is_part ? reader.read_part(buffer) : reader.read_files(buffer);
+}
+
+bool needs_plausibility_checks(const proto::InputFile& file) {
+  return !file.is_included() && file.sorted_output_url().empty();
+}
+
+std::string advise_inclusion(const proto::InputFile& file) {
+  return "; to sort the file as it is, pass --include " +
+         quote_argument(escape_glob(storage::get_base_name(file.url())));
 }
 
 std::string describe_bad_record(const proto::BadRecord& record, uint64_t first_line) {

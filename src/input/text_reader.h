@@ -62,6 +62,8 @@ struct TextReadOptions {
   DecompressionMemory memory;
   bool checks_hashes = false;         // As in ReadOptions.
   uint64_t max_bad_record_count = 0;  // In each extent.
+  // Applies to new input that --include does not name; see text/ambiguous_records.h.
+  bool refuses_ambiguous_records = false;
   // Where the first record of a part starts, in place of the guess.
   std::optional<uint64_t> record_start_offset;
   proto::SampleRates sample_rates;
@@ -76,5 +78,11 @@ Status read_text_extents(const storage::ExtentList& extents, const text::RecordS
 
 // Returns "line=L column=C: MESSAGE". `first_line` is the number of the first line of its part.
 std::string describe_bad_record(const proto::BadRecord& record, uint64_t first_line);
+
+// Whether `file` is neither the range of an output nor named by --include.
+bool needs_plausibility_checks(const proto::InputFile& file);
+
+// Returns the end of a message that such a check gives.
+std::string advise_inclusion(const proto::InputFile& file);
 
 }  // namespace rangesort::input

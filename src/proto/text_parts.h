@@ -13,4 +13,9 @@ void visit_text_parts(
     const JobRecord& job,
     const std::function<void(const InputFile&, const TextPart&, uint64_t first_line)>& visit);
 
+// Likewise, with all that the map has found in the part.
+void visit_text_contents(
+    const JobRecord& job,
+    const std::function<void(const InputFile&, const MappedSplit::Content&)>& visit);
+
 }  // namespace rangesort::proto

@@ -37,8 +37,9 @@ class LineFieldParser final : public RecordParser {
           field.position == 0
               ? record.substr(0, record.size() - 1)
               : find_field(remove_terminator(record), format_.delimiter, field.position);
-      present_field_mask |= uint64_t{text.has_value()} << index;
       const std::string_view value = text.value_or("");
+      // Indented lines start with empty fields.
+      present_field_mask |= uint64_t{field.position == 0 || !value.empty()} << index;
       if (is_null(field, value)) {
         key_.add_null(field.order);
       } else if (!key_.try_add_value(field.order, value)) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/record_content.h"
+#include "text/ambiguous_records.h"
 
 namespace rangesort::text {
 namespace {
@@ -85,6 +86,15 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
     summary_.lacks_memory = true;
     return {};
   } else if (!parsed.is_skipped) {
+    if (options_.stops_at_ambiguity && format_.has_quoted_fields()) {
+      const bool has_several_lines = record_line_count_ + (file_bytes < record.size()) > 1;
+      if (auto defect = find_ambiguity(format_, layout_, record, has_several_lines)) [[unlikely]] {
+        defect->line_index = summary_.line_count;
+        summary_.fatal_defect = std::move(defect);
+        summary_.is_ambiguous = true;
+        return {};
+      }
+    }
     ++summary_.row_count;
     summary_.present_field_mask |= parsed.present_field_mask;
     RS_RETURN_IF_ERROR(sink_.add_row(row, summary_.end_offset));

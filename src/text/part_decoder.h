@@ -25,6 +25,7 @@ struct PartOptions {
   uint64_t start_offset = 0;  // Taken to be the start of a record.
   // The part has the records that start before it. Keep the default for a file's last part.
   uint64_t limit_offset = UINT64_MAX;
+  bool stops_at_ambiguity = false;  // See ambiguous_records.h.
 };
 
 // Means nothing until its start is proved: from a wrong start, a valid file has other
@@ -39,8 +40,9 @@ struct PartSummary {
   // probably has a mistyped path, or the lines have another delimiter.
   uint64_t present_field_mask = 0;
   bool has_reached_file_end = false;
-  // The record at `end_offset` stopped the decoder: it is too large.
+  // The record at `end_offset` stopped the decoder: it is too large, or ambiguous.
   std::optional<RecordDefect> fatal_defect;
+  bool is_ambiguous = false;
   bool lacks_memory = false;  // It may be too large only for TextFormat::limit_row_bytes.
 
   bool operator==(const PartSummary&) const = default;

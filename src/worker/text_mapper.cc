@@ -45,7 +45,8 @@ class TextMapper final : public input::TextConsumer {
   Status map_split() {
     input::TextReadOptions options = {.memory = decompression_,
                                       .checks_hashes = state_.checks_hashes,
-                                      .max_bad_record_count = task_.max_bad_record_count()};
+                                      .max_bad_record_count = task_.max_bad_record_count(),
+                                      .refuses_ambiguous_records = true};
     options.sample_rates = state_.task.sample_rates();
     if (task_.has_record_start_offset()) options.record_start_offset = task_.record_start_offset();
     open_sources();

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shlex
 
 import pytest
 
@@ -190,3 +191,52 @@ def test_header_of_the_largest_size_is_readable_although_each_byte_is_escaped(cl
     cluster.run_job(TextJob(storage, [], header, options=("--key", "k")))
     assert cluster.run_command("read", storage.get_url("output")).stdout == header + b"1,a\n2,b\n"
     cluster.run_command("verify", storage.get_url("output"))
+
+
+def make_json_lines(member, count):
+    return b"".join(b'{"%s":%d,"file":"%s"}\n' % (member, index, member) for index in range(count))
+
+
+@pytest.mark.parametrize("name, content, key, expected_text", [
+    ("a b.csv", b"k,v\n1,a\n\xef\xbb\xbfk,v\r\n2,b\n", "k", "line=3 column=1: the record repeats"),
+    ("a[1].csv.gz", compress_gzip(b"k,v\n1,a\n") + compress_gzip(b"k,v\n2,b"), "k", "repeats"),
+    ("a.tsv", b'k\tv\n1\t"\n\n2\t7"', "k", "two quotes join line_count=3"),
+    ("a.jsonl", make_json_lines(b"K", 2), "k", "none of record_count=2 has the key's field k"),
+    ("a.jsonl", make_json_lines(b"k", 100), "k,v", "record_count=100 has the key's field v"),
+    ("a.txt", b" 3 a\n 1 b\n", "1:int", "none of record_count=2 has the key's field 1"),
+], ids=["header", "members", "quotes", "first_member", "later_member", "indentation"])
+def test_ambiguous_file_is_refused_with_advice_that_works(cluster, storage, name, content, key,
+                                                          expected_text):
+    extension = name.split(".")[1]
+    storage.write_file(f"input/{name}", content)
+    storage.write_file(f"input/other.{extension}", {
+        "csv": b"k,v\n9,z\n", "tsv": b"k\tv\n9\tz\n", "jsonl": b'{"k":-9,"v":1}\n',
+        "txt": b"9 z\n"}[extension])
+    cluster.start(1)
+    options = TextJob(storage, [], options=("--key", key, "--max-bad-records", 5)).get_options()
+    message = cluster.run_client("submit", *options, expected_status=1)["error"]["message"]
+    assert f"{name}: " in message and expected_text in message
+    pattern = shlex.split(message.partition("pass --include ")[2])[0].rstrip(";")
+    cluster.run_client("submit", *options, "--include", pattern)
+    # Readers and later jobs take such records as they are.
+    cluster.run_command("verify", storage.get_url("output"))
+    cluster.run_client("submit", "--input", storage.get_url("output"), "--key", f"{key}:desc",
+                       "--output", storage.get_url("reversed"))
+
+
+@pytest.mark.parametrize("name, content, key", [
+    ("a.csv", b"k,v\nk,a\nv,k\nk,v \n", "k"),
+    ("a.csv", b'k,v\n1,"a\nb, c"\n', "k"),
+    ("a.tsv", b'k\tv\n1\t"a\nb\tc\td"\n2\t"a\n\nb"\n', "k"),
+    ("a.jsonl", make_json_lines(b"k", 99), "k,v"),
+    ("a.jsonl", b"\n\n\n", "k"),
+    ("a.jsonl", b"x\ny\nz\n", "k"),
+    ("a.jsonl", b'{"k":null}\n{"k":null}\n', "k"),
+], ids=["like_header", "csv_lines", "tsv_lines", "optional", "blank", "rejected", "nulls"])
+def test_similar_ordinary_file_is_sorted(cluster, storage, name, content, key):
+    storage.write_file(f"input/{name}", content)
+    if name.endswith(".jsonl"):
+        storage.write_file("input/other.jsonl", b'{"k":-9,"v":1}\n')
+    cluster.start(1)
+    job = TextJob(storage, [], options=("--key", key, "--max-bad-records", 5))
+    assert cluster.run_job(job)["omitted_files"] == []

@@ -324,6 +324,9 @@ void InputSeal::confirm_input(const Result<std::vector<std::string>>& duplicate_
   if (const std::vector<proto::BadFile> files = find_files_above_limits(job); !files.empty()) {
     return handle_bad_files(files);
   }
+  if (const std::vector<proto::BadFile> files = find_files_without_key(job); !files.empty()) {
+    return handle_bad_files(files);
+  }
   if (!check_duplicates(duplicate_urls)) return;
   proto::InputSet input = std::move(packer).finish_set();
   if (job_.format.has_rows()) {

@@ -15,13 +15,70 @@ namespace {
 
 // The state log holds the rejected records, and the coordinator publishes them from its memory.
 constexpr uint64_t kMaxRejectedBytes = 64 * kMiB;
+// A file needs this many records to show that it spells a field differently. Without the first
+// field, two records would count as duplicates. A later one is often optional.
+constexpr uint64_t kMinCountForFirstField = 2;
+constexpr uint64_t kMinCountForLaterField = 100;
 
 proto::JobError create_malformed_error(const std::string& url, std::string_view message) {
   return proto::create_job_error(proto::ErrorCode::kInputMalformed,
                                  fmt::format("input={}: {}", url, message), url);
 }
 
+proto::BadFile make_bad_file(const std::string& url, std::string_view message) {
+  const proto::JobError error = create_malformed_error(url, message);
+  proto::BadFile file;
+  file.set_url(url);
+  file.set_code(error.code());
+  file.set_message(error.message());
+  return file;
+}
+
+text::TextFormat parse_format(const proto::JobRequest& request) {
+  return text::RecordSyntax::parse(proto::make_record_format(request)).value().format;
+}
+
+std::string describe_absent_field(const text::TextFormat& format, size_t field_index,
+                                  uint64_t record_count) {
+  return fmt::format("none of record_count={} has the key's field {}; check --key{}", record_count,
+                     text::format_field_name(format.key[field_index], format.get_key_naming()),
+                     format.kind == text::FormatKind::kLines
+                         ? " and --delimiter, of which each one ends a field"
+                         : "");
+}
+
 }  // namespace
+
+std::vector<proto::BadFile> find_files_without_key(const proto::JobRecord& job) {
+  std::vector<proto::BadFile> files;
+  if (!job.request().has_text_format()) return files;
+  const text::TextFormat format = parse_format(job.request());
+  if (format.has_quoted_fields()) return files;  // Each file's header was checked.
+  proto::InputFile current;
+  uint64_t record_count = 0;
+  uint64_t present_field_mask = 0;
+  const auto end_file = [&] {
+    const size_t field_index = std::countr_one(std::exchange(present_field_mask, 0));
+    const uint64_t count = std::exchange(record_count, 0);
+    if (field_index >= format.key.size() || !input::needs_plausibility_checks(current) ||
+        count < (field_index == 0 ? kMinCountForFirstField : kMinCountForLaterField)) {
+      return;
+    }
+    files.push_back(make_bad_file(current.url(), describe_absent_field(format, field_index, count) +
+                                                     input::advise_inclusion(current)));
+  };
+  proto::visit_text_contents(
+      job, [&](const proto::InputFile& file, const proto::MappedSplit::Content& content) {
+        if (file.url() != current.url()) {
+          end_file();
+          current = file;
+        }
+        record_count += content.digest().record_count();
+        present_field_mask |= content.text_part().present_field_mask();
+      });
+  end_file();
+  return files;
+}
 
 std::vector<proto::BadFile> find_files_above_limits(const proto::JobRecord& job) {
   std::vector<proto::BadFile> files;
@@ -39,12 +96,7 @@ std::vector<proto::BadFile> find_files_above_limits(const proto::JobRecord& job)
           if (!limits) return;
           if (limits->try_add_record(record, record.content().size())) continue;
           limits.reset();
-          const proto::JobError error =
-              create_malformed_error(url, input::describe_bad_record(record, first_line));
-          proto::BadFile& bad_file = files.emplace_back();
-          bad_file.set_url(url);
-          bad_file.set_code(error.code());
-          bad_file.set_message(error.message());
+          files.push_back(make_bad_file(url, input::describe_bad_record(record, first_line)));
         }
       });
   return files;
@@ -92,16 +144,11 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
       std::ranges::any_of(inputs.get_files(), has_job_key)) {
     return error;
   }
-  const text::TextFormat format =
-      text::RecordSyntax::parse(proto::make_record_format(request)).value().format;
+  const text::TextFormat format = parse_format(request);
   const size_t field_index = std::countr_one(present_field_mask);
   if (field_index >= format.key.size()) return std::nullopt;
-  return create_malformed_error(
-      request.input_urls(0),
-      fmt::format("none of record_count={} has the key's field {}; check --key{}",
-                  counts.record_count(),
-                  text::format_field_name(format.key[field_index], format.get_key_naming()),
-                  format.kind == text::FormatKind::kLines ? " and --delimiter" : ""));
+  return create_malformed_error(request.input_urls(0),
+                                describe_absent_field(format, field_index, counts.record_count()));
 }
 
 }  // namespace rangesort::scheduler

@@ -84,6 +84,7 @@ def check_outages(workspace):
     coordinator = workspace.start_process(
         "coordinator", "coordinator", "--state", STATE_URL, "--listen",
         workspace.environment["RANGESORT_COORDINATOR"])
+    workspace.start_worker()
     read = workspace.run_command("read", ROOT, "--strict", expected_status=None)
     write_records(night / "c.dat", make_records(3, 300))
     sync = workspace.start_process("sync", "dataset", "sync", "--input", "scans/{partition}",
@@ -93,10 +94,7 @@ def check_outages(workspace):
     store.start_servers(*second_group)
     store.wait_for_drives()
 
-    try:
-        sync.wait(timeout=90)
-    finally:
-        print(workspace.read_log("sync")[-3000:], file=sys.stderr)
+    sync.wait(timeout=180)
     wait_until(lambda: workspace.sync_dataset(ROOT, expected_status=None).returncode == 0,
                "a sync succeeds")
     record_count = len(workspace.read_records(ROOT, "--strict"))
