@@ -31,7 +31,8 @@ DAYS = [str(datetime.date(2027, 3, 10) + datetime.timedelta(index)) for index in
 MAX_DELAY_DAYS = 20
 MAX_WHOLE_DAY_COUNT = 14  # The operator archives or expires only older nights.
 NAME_TAGS = "ab"
-JOB_OPTIONS = ("--duplicate-files", "skip", "--ranges", 2)
+# Some nights have no files. The ledger test covers the report of such dates.
+JOB_OPTIONS = ("--duplicate-files", "skip", "--ranges", 2, "--expected-interval", "8784h")
 WORKER_POINTS = ["map.start", "reduce.start"]
 COORDINATOR_POINTS = ["dataset.before_claim", "dataset.after_claim", "dataset.before_renew",
                       "dataset.after_renew", "publish.start", "publish.done",

@@ -287,3 +287,18 @@ def test_series_in_a_subdirectory_has_the_root_above_it(dataset):
     dataset.run_sync()
     assert count_records(dataset) == dict.fromkeys((FIRST, f"by-time/{FIRST}"),
                                                    len(records) + len(late))
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("input_template", ["{date}", "{date}/*.dat", "inbox"])
+def test_documented_command_closes_a_gap_without_an_input(dataset, input_template):
+    parts = []
+    for day in (FIRST, THIRD):
+        directory = input_template.format(date=day).removesuffix("/*.dat")
+        parts.append(dataset.deliver_file(f"{directory}/{day}.dat"))
+        run_templates(dataset, [input_template], "sorted", "--partition", day)
+    dataset.run_read("--strict", expected_status=1)
+    dataset.cluster.run_command("dataset", "sync", *dataset.get_cluster_options(), "--output",
+                                dataset.url, "--partition", SECOND, "--allow-empty")
+    run_templates(dataset, [input_template], "sorted")
+    dataset.check_records(parts, "--strict")
