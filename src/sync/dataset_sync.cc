@@ -326,6 +326,24 @@ class DatasetSync {
     return plan.listing_hash == attempt->second.listing_hash ? attempt->second.error : Status();
   }
 
+  void skip_later_targets(size_t index) {
+    const Status cause = make_error(StatusCode::kUnavailable,
+                                    "not started, because the outcome for partition={} is unknown",
+                                    targets_[index].name);
+    bool can_record = !options_.is_dry_run;
+    for (size_t later = index + 1; later < targets_.size(); ++later) {
+      const PartitionTarget& target = targets_[later];
+      if (result_.partitions[later].is_requested) result_.partitions[later].status = cause;
+      if (!can_record || stop_.get_token().stop_requested() || !target.refusal.ok() ||
+          !check_target_mounts(target, get_snapshot()).ok()) {
+        continue;
+      }
+      // Each request would wait for the end of an outage of the storage.
+      can_record = !absl::IsUnavailable(
+          record_unreached_partition(*log_, cluster_, target, cause, stop_.get_token()));
+    }
+  }
+
   // Returns false if it has stopped early.
   bool sync_targets(bool is_second_pass) {
     for (size_t index = 0; index < targets_.size(); ++index) {
@@ -347,12 +365,7 @@ class DatasetSync {
         sync_partition(*log_, cluster_, target, stop_.get_token(), result);
       }
       if (result.has_unknown_job) {
-        for (size_t later = index + 1; later < targets_.size() && !is_second_pass; ++later) {
-          if (!result_.partitions[later].is_requested) continue;
-          result_.partitions[later].status = make_error(
-              StatusCode::kUnavailable,
-              "not started, because the outcome for partition={} is unknown", target.name);
-        }
+        if (!is_second_pass) skip_later_targets(index);
         return false;
       }
       result.status.Update(check_target_mounts(target, get_snapshot()));

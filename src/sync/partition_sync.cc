@@ -93,6 +93,14 @@ class PartitionSync {
                       kMaxStepCount);
   }
 
+  Status record_without_cluster(const Status& cause) {
+    RS_RETURN_IF_ERROR(log_.refresh());
+    if (target_.is_preparation || find_open_transaction() != nullptr) return {};
+    RS_ASSIGN_OR_RETURN(PartitionPlan plan, make_plan(target_));
+    return plan.transaction ? record_unsorted_files(std::move(plan), cause)
+                            : record_plan(plan, /*begins=*/false).status();
+  }
+
  private:
   const proto::Transaction* find_open_transaction() const {
     return dataset::find_open_transaction(log_.get_snapshot(), target_.name);
@@ -552,6 +560,14 @@ void sync_partition(dataset::Log& log, JobCluster& cluster, const PartitionTarge
                     const std::stop_token& stop_token, PartitionResult& result) {
   result.status = PartitionSync(log, cluster, target, stop_token, result).run_steps();
   result.version = log.get_snapshot().version();
+}
+
+Status record_unreached_partition(dataset::Log& log, JobCluster& cluster,
+                                  const PartitionTarget& target, const Status& cause,
+                                  const std::stop_token& stop_token) {
+  if (target.request.input_options().exclude_patterns().empty()) return {};
+  PartitionResult result;
+  return PartitionSync(log, cluster, target, stop_token, result).record_without_cluster(cause);
 }
 
 }  // namespace rangesort::sync

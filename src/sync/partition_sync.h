@@ -36,6 +36,12 @@ struct PartitionResult {
 void sync_partition(dataset::Log& log, JobCluster& cluster, const PartitionTarget& target,
                     const std::stop_token& stop_token, PartitionResult& result);
 
+// If the command has exclusions, records them and the files that the partition lacks, so that the
+// next command skips the same files. Does not use `cluster`.
+Status record_unreached_partition(dataset::Log& log, JobCluster& cluster,
+                                  const PartitionTarget& target, const Status& cause,
+                                  const std::stop_token& stop_token);
+
 // Returns the begin, the empty claim and the commit of a transaction that has no job or output.
 dataset::Changes make_metadata_transaction(const PartitionTarget& target,
                                            const proto::JobRequest& options,

@@ -78,6 +78,23 @@ def test_exclusion_is_recorded_although_an_earlier_night_stops_the_command(night
     nights.check_complete()
 
 
+@pytest.mark.parametrize("has_output", [False, True])
+def test_sync_records_its_exclusion_for_the_partitions_that_it_does_not_reach(nights, has_output):
+    nights.run_command("init")
+    nights.add_files(f"{DAY}/a.dat", f"{NEXT_DAY}/a.dat", f"{THIRD_DAY}/a.dat")
+    if has_output:
+        nights.run_sync()
+    nights.add_files(f"{DAY}/late.dat")
+    for day in (NEXT_DAY, THIRD_DAY):
+        nights.deliver_file(f"{day}/test-1.dat")
+    coordinator = nights.cluster.coordinators[0]
+    coordinator.kill()
+    nights.run_sync("--exclude", "test-*", "--connect-timeout", "100ms", expected_status=3)
+    coordinator.start()
+    nights.run_sync()
+    nights.check_complete()
+
+
 @pytest.mark.parametrize("option", ["--exclude", "--end-exclusion"])
 def test_own_command_repeats_or_ends_a_recorded_exclusion(nights, option):
     nights.add_files(f"{DAY}/a.dat")
