@@ -9,6 +9,8 @@
 
 #include "base/parallel.h"
 #include "base/s3_url.h"
+#include "dataset/source_indexes.h"
+#include "dataset/url_resolver.h"
 #include "input/file_names.h"
 #include "output/block_index.h"
 #include "output/input_list.h"
@@ -20,9 +22,11 @@
 #include "proto/record_sizes.h"
 #include "storage/extents.h"
 #include "storage/url.h"
+#include "tools/kept_records.h"
 #include "tools/scan_plan.h"
 #include "tools/scan_task.h"
 #include "tools/source_scan.h"
+#include "tools/unsorted_input.h"
 #include "tools/verified_input.h"
 
 namespace rangesort::tools {
@@ -330,6 +334,75 @@ void check_output(const output::Manifest& manifest, const std::vector<OptionalFi
   report.max_range_to_mean_ratio = static_cast<double>(max_bytes) * files.size() / total_bytes;
 }
 
+// Returns the totals of the live records that `pinned_urls` have in the versions that they name.
+Result<proto::RecordTotals> sum_logged_totals(const std::vector<std::string>& pinned_urls) {
+  dataset::UrlResolver resolver;
+  proto::RecordTotals totals;
+  for (const std::string& pinned_url : pinned_urls) {
+    const output::PinnedUrl url = output::split_pinned_url(pinned_url);
+    RS_ASSIGN_OR_RETURN(const auto root_url, resolver.find_root(storage::get_parent_url(url.text)));
+    const Status absence = make_error(StatusCode::kNotFound, "no log has output={}", url.text);
+    if (!root_url || !url.version) return absence;
+    RS_ASSIGN_OR_RETURN(auto* const selection, resolver.open_dataset(*root_url, *url.version));
+    const proto::DatasetOutput* entry = nullptr;
+    for (const proto::Partition& partition : selection->get_snapshot().partitions()) {
+      for (const proto::DatasetOutput& candidate : partition.outputs()) {
+        if (output::format_pin(candidate.job_id(), candidate.commit_unix_ms()) == url.pin) {
+          entry = &candidate;
+        }
+      }
+    }
+    if (entry == nullptr) return absence;
+    const proto::RecordTotals live = dataset::get_live_totals(*entry);
+    totals.set_record_count(totals.record_count() + live.record_count());
+    totals.set_checksum(totals.checksum() + live.checksum());
+  }
+  return totals;
+}
+
+// An export's input list has only what its own job has counted.
+Status check_exported_totals(const std::string& output_url, const output::Manifest& manifest,
+                             VerifyReport& report) {
+  const Result<proto::RecordTotals> totals = sum_logged_totals(manifest.input_urls);
+  RS_RETURN_IF_ERROR(keep_outage(totals.status()));
+  if (!totals.ok()) {
+    report.notices.push_back("the input was compared only by the totals that its job recorded: " +
+                             get_message(totals.status()));
+  } else if (totals->record_count() != report.input_record_count ||
+             totals->checksum() != report.input_checksum) {
+    report.problems.push_back(fmt::format(
+        "the job of output={} read record_count={} with checksum={:016x}, but the dataset's log "
+        "has record_count={} and checksum={:016x}",
+        output_url, report.input_record_count, report.input_checksum, totals->record_count(),
+        totals->checksum()));
+  }
+  return {};
+}
+
+// Requires: the totals agree.
+Status check_deduplication(const VerifyOptions& options, const output::Manifest& manifest,
+                           const VerifiedInput& input,
+                           std::span<const proto::ScanSummary> summaries, VerifyReport& report) {
+  uint64_t read_count = 0;
+  for (const proto::ScanSummary& summary : summaries) read_count += summary.record_count();
+  if (read_count != report.input_record_count) {
+    report.notices.push_back(
+        "the choice of the records that remain was not checked, since the input has skipped files, "
+        "retracted records or a dataset's version");
+    return {};
+  }
+  const Result<bool> is_complete = check_kept_records(
+      options.output_url, manifest, input.files, {.has_input_order = options.input_urls.empty()});
+  RS_RETURN_IF_ERROR(keep_outage(is_complete.status()));
+  if (!is_complete.ok()) {
+    report.problems.push_back(fmt::format("the deduplication of output={} is not confirmed: {}",
+                                          options.output_url, get_message(is_complete.status())));
+  } else if (!*is_complete) {
+    report.notices.push_back("the choice of the records that remain was checked only in a sample");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunner& run_tasks) {
@@ -381,10 +454,19 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
       const std::vector<proto::ScanSummary> summaries,
       scan_files(*manifest, range_files, block_indexes, source_columns, input.files, run_tasks));
   check_output(*manifest, range_files, summaries, report);
-  if (!options.is_output_only) {
-    check_input(input, std::span(summaries).subspan(range_files.size()), options.output_url,
-                report);
+  if (options.is_output_only) return report;
+  const auto input_summaries = std::span(summaries).subspan(range_files.size());
+  check_input(input, input_summaries, options.output_url, report);
+  if (manifest->dropped && report.problems.empty()) {
+    RS_RETURN_IF_ERROR(check_deduplication(options, *manifest, input, input_summaries, report));
   }
+  // A dataset's sync reports its new files, and verify_dataset compares its outputs with the log.
+  if (!options.input_urls.empty() || options.allows_absent_input || !report.problems.empty()) {
+    return report;
+  }
+  RS_RETURN_IF_ERROR(std::ranges::any_of(manifest->input_urls, output::has_pinned_version)
+                         ? check_exported_totals(options.output_url, *manifest, report)
+                         : check_unsorted_files(options.output_url, report));
   return report;
 }
 

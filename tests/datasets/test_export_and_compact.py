@@ -8,7 +8,7 @@ import pytest
 
 from support.checker import check_no_output, list_leftovers, read_manifest
 from support.datasets import REBUILD, Dataset, check_sorted_content, make_scans
-from support.outputs import convert_to_release_1_0
+from support.outputs import convert_to_release_1_0, serialize_manifest
 from support.process import wait_until
 from support.records import KEY, Job, make_records
 from support.text_outputs import KEYS, encode_rows, get_order
@@ -243,6 +243,22 @@ def test_text(cluster, storage, format_name):
         run_merge(dataset, "compact", "--ranges", 3)
         assert dataset.run_read().stdout == expected and count_outputs(dataset) == [1]
     cluster.run_command("verify", dataset.url)
+
+
+def test_verify_compares_an_export_with_the_log(cluster, storage):
+    cluster.start(2)
+    dataset, _ = create_nights(cluster)
+    export_month(dataset, "--partition", "day-2")
+    export_month(dataset, name="all")
+    url = storage.get_url("month")
+    assert "notice" not in cluster.run_command("verify", url).stderr
+    # As if its job had left out the outputs of a night.
+    storage.write_file("month/_manifest.json", serialize_manifest({
+        **read_manifest(make_month_job(dataset)),
+        "input_urls": read_manifest(make_month_job(dataset, "all"))["input_urls"]}))
+    assert "the dataset's log has" in cluster.run_command("verify", url, expected_status=1).stderr
+    storage.delete_directory("sorted")
+    assert "only by the totals" in cluster.run_command("verify", storage.get_url("all")).stderr
 
 
 def start_blocked_merge(cluster, command, *options):

@@ -277,6 +277,30 @@ def test_verify_compares_the_dropped_records_with_the_input(cluster, storage):
     assert "with its dropped duplicates, but the input has" in list_problems(cluster, job)
 
 
+def edit_deduplication(storage, job, **members):
+    manifest = read_manifest(job)
+    manifest["deduplication"].update(members)
+    storage.write_file(f"{job.output}/_manifest.json", serialize_manifest(manifest))
+
+
+@pytest.mark.parametrize("format_name", ["fixed", "csv"])
+@pytest.mark.parametrize(("rule_name", "members", "problem"), [
+    ("first", {"keep_last": True}, "has kept another record"),
+    ("last", {"keep_last": False}, "has kept another record"),
+    ("key-first", {"keep_last": True}, "has kept the wrong record"),
+    ("key-last", {"keep_last": False}, "has kept the wrong record"),
+    ("key-first", {"unique": ""}, "lacks the input's record")])
+def test_verify_finds_that_the_wrong_records_remain(cluster, storage, format_name, rule_name,
+                                                    members, problem):
+    """The totals add up, and the output has no duplicate by the manifest's rule."""
+    cluster.start(1)
+    job = create_sample(storage, format_name).make_job(storage, RULES[rule_name])
+    cluster.run_job(job)
+    assert "notice" not in cluster.run_command("verify", storage.get_url("output")).stderr
+    edit_deduplication(storage, job, **members)
+    assert problem in list_problems(cluster, job)
+
+
 def test_dataset_adopts_no_deduplicated_output(cluster, storage):
     sample = create_sample(storage, "fixed")
     cluster.start(1)

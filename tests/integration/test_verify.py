@@ -40,6 +40,17 @@ def test_output_in_a_subdirectory_does_not_fail_the_enclosing_one(cluster, run_v
     assert run_verify(job)["ok"]
 
 
+@pytest.mark.parametrize("name", ["new.dat", "directory/new.dat", "upload.dat.tmp"])
+def test_names_a_file_of_the_input_that_was_not_sorted(cluster, storage, run_verify, name):
+    job = publish_records(cluster, make_skewed_records(100))
+    storage.write_file("input/_SUCCESS", b"")
+    assert run_verify(job)["ok"]
+    storage.write_file(f"input/{name}", bytes(range(100)))
+    [problem] = run_verify(job, expected_status=1)["problems"]
+    assert storage.get_url(f"input/{name}") in problem
+    assert run_verify(job, "--output-only")["ok"]
+
+
 def test_names_each_damaged_file(cluster, run_verify):
     job = publish_records(cluster, make_skewed_records(hot_fraction=0))
     expected_problems = [(damage_range(job, index, damage), cause)

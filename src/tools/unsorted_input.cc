@@ -1,0 +1,78 @@
+#include "tools/unsorted_input.h"
+
+#include <set>
+#include <vector>
+
+#include "dataset/job_input.h"
+#include "input/input_listing.h"
+#include "input/late_outputs.h"
+#include "output/input_list.h"
+#include "output/publication.h"
+#include "storage/url.h"
+
+namespace rangesort::tools {
+namespace {
+
+constexpr size_t kMaxNamedFileCount = 20;
+
+// If the list is unreadable, more files count as unsorted.
+void add_input_urls(const std::string& output_url, const output::Manifest& manifest,
+                    std::set<std::string>& urls) {
+  const auto list = output::read_input_list(output_url, manifest).value_or(output::InputList());
+  for (const proto::InputFile& file : list.files) urls.insert(file.url());
+  if (!list.provenance) return;
+  for (const proto::SkippedCopy& copy : list.provenance->skipped_copies()) {
+    urls.insert(copy.file().url());
+  }
+}
+
+// Releases up to 1.3 divided one input among an output and its late outputs.
+std::set<std::string> list_divided_urls(const proto::JobRequest& request) {
+  const auto& excluded_urls = request.input_options().excluded_output_urls();
+  std::set<std::string> output_urls(excluded_urls.begin(), excluded_urls.end());
+  output_urls.insert(request.output_url());
+  std::set<std::string> urls;
+  for (const std::string& url : output_urls) {
+    const Result<output::Manifest> manifest = output::read_manifest(url);
+    if (!manifest.ok()) continue;
+    add_input_urls(url, *manifest, urls);
+    const input::StandaloneOutput night{{url}, &*manifest};
+    for (const auto& late : input::find_missing_late_outputs({&night, 1}).missing_outputs) {
+      if (late.manifest) add_input_urls(late.url, *late.manifest, urls);
+    }
+  }
+  return urls;
+}
+
+Result<std::vector<std::string>> list_unsorted_urls(const std::string& output_url) {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(const auto job, output::read_published_job(*storage, output_url));
+  if (!job) return make_error(StatusCode::kNotFound, "its manifest was deleted");
+  RS_ASSIGN_OR_RETURN(input::InputChanges changes,
+                      input::find_input_changes(*job, {}, dataset::resolve_job_input));
+  if (changes.late_urls.empty()) return changes.late_urls;
+  const std::set<std::string> divided_urls = list_divided_urls(job->request());
+  std::erase_if(changes.late_urls, [&](const auto& url) { return divided_urls.contains(url); });
+  return changes.late_urls;
+}
+
+}  // namespace
+
+Status check_unsorted_files(const std::string& output_url, VerifyReport& report) {
+  const Result<std::vector<std::string>> urls = list_unsorted_urls(output_url);
+  RS_RETURN_IF_ERROR(keep_outage(urls.status()));
+  if (!urls.ok()) {
+    report.problems.push_back(fmt::format("the input of output={} may have unsorted files: {}",
+                                          output_url, get_message(urls.status())));
+    return {};
+  }
+  for (size_t index = 0; index < std::min(urls->size(), kMaxNamedFileCount); ++index) {
+    report.problems.push_back(fmt::format(
+        "input file={} is not in output={}, like unsorted_file_count={} in all: sort or move them "
+        "before you delete the input, or pass --output-only",
+        (*urls)[index], output_url, urls->size()));
+  }
+  return {};
+}
+
+}  // namespace rangesort::tools
