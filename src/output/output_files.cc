@@ -3,10 +3,37 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/logging.h"
 #include "base/parallel.h"
 #include "output/block_checksums.h"
+#include "storage/extents.h"
+#include "storage/url.h"
 
 namespace rangesort::output {
+namespace {
+
+constexpr uint64_t kHashedChunkBytes = 4 * kMiB;
+
+// The manifest's block digest proves the result, which the range alone determines.
+Result<std::string> compute_block_checksums(const proto::InputFile& file,
+                                            const RangeBlocks& unchecked_blocks) {
+  const RangeReader reader(file, unchecked_blocks);
+  BlockHasher hasher(uint64_t{unchecked_blocks.block_unit_count} * unchecked_blocks.unit_size);
+  std::vector<std::byte> records;
+  for (RecordInterval blocks; blocks.end < reader.get_unit_count();) {
+    blocks = reader.find_blocks({blocks.end, reader.get_unit_count()}, kHashedChunkBytes);
+    records.resize(blocks.get_count() * unchecked_blocks.unit_size);
+    RS_RETURN_IF_ERROR(reader.read_blocks(blocks, records));
+    hasher.add_bytes(records);
+  }
+  if (hasher.compute_digest() == unchecked_blocks.block_digest) return hasher.serialize_checksums();
+  return make_path_error(StatusCode::kDataLoss, file.url(),
+                         "file={}: block_digest={:016x} differs from the manifest's "
+                         "block_digest={:016x}",
+                         file.url(), hasher.compute_digest(), unchecked_blocks.block_digest);
+}
+
+}  // namespace
 
 OutputFiles::OutputFiles(std::string output_url, const Manifest& manifest,
                          SourceFilter omitted_sources)
@@ -18,6 +45,7 @@ OutputFiles::OutputFiles(std::string output_url, const Manifest& manifest,
       unit_starts_{0},
       checksum_locations_(locate_block_checksums(manifest)),
       checksum_readers_(manifest.checksum_files.size()),
+      computed_checksums_(manifest.ranges.size()),
       readers_(manifest.ranges.size()) {
   RS_CHECK(omitted_sources_.empty() || omitted_sources_.size() == manifest.source_count);
   for (const ManifestRange& range : manifest.ranges) {
@@ -49,9 +77,16 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
       const size_t index = first_file_index + item;
       if (checksum_readers_[index]) return Status();
       const ChecksumFile& listed_file = manifest_.checksum_files[index];
-      RS_ASSIGN_OR_RETURN(proto::InputFile file,
-                          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes));
-      checksum_readers_[index] = std::make_unique<ChecksumFileReader>(std::move(file));
+      const Result<proto::InputFile> file =
+          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes);
+      if (file.ok()) checksum_readers_[index] = std::make_unique<ChecksumFileReader>(*file);
+      // The cleanup of release 1.0 deletes these files. Those of text also have the block index.
+      if (!absl::IsDataLoss(file.status()) || manifest_.text ||
+          !absl::IsNotFound(
+              storage::pin_file(storage::join_url(output_url_, listed_file.path)).status())) {
+        return file.status();
+      }
+      log_warning("{}; each range is read twice", get_message(file.status()));
       return Status();
     }));
   }
@@ -67,12 +102,21 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
                           .block_unit_count = get_block_record_count(manifest_.record_size),
                           .block_digest = range.block_digest,
                           .has_block_index = manifest_.text.has_value()};
-    if (manifest_.has_block_checksums()) {
-      blocks.block_unit_count = manifest_.block_record_count;
-      blocks.checksums = checksum_readers_[checksum_locations_[index].file_index].get();
-      blocks.checksum_offset_bytes = checksum_locations_[index].offset_bytes;
-    }
     describe_range_content(manifest_, range, file);
+    if (manifest_.has_block_checksums()) {
+      const ChecksumLocation& location = checksum_locations_[index];
+      blocks.block_unit_count = manifest_.block_record_count;
+      if (checksum_readers_[location.file_index]) {
+        blocks.checksums = checksum_readers_[location.file_index].get();
+        blocks.checksum_offset_bytes = location.offset_bytes;
+      } else {
+        const std::string& path = manifest_.checksum_files[location.file_index].path;
+        computed_checksums_[index] = std::make_unique<ChecksumFileReader>(
+            storage::make_input_file({storage::join_url(output_url_, path), location.size_bytes}),
+            [file, blocks] { return compute_block_checksums(file, blocks); });
+        blocks.checksums = computed_checksums_[index].get();
+      }
+    }
     readers_[index] = std::make_unique<RangeReader>(std::move(file), blocks);
     return absl::OkStatus();
   });

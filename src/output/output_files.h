@@ -41,7 +41,8 @@ class OutputFiles {
   uint64_t get_header_bytes() const { return manifest_.text ? manifest_.text->header.size() : 0; }
 
   // Opens, concurrently, the ranges that hold `positions`. Returns kDataLoss if a range file, its
-  // checksum file or a source column that the filter needs is absent or has the wrong size.
+  // checksum file or a source column that the filter needs is absent or has the wrong size. At
+  // fixed width, a range whose checksum file is absent is read whole before its first block.
   Status open_ranges(RecordInterval positions);
 
   // Requires: the range is open.
@@ -61,9 +62,10 @@ class OutputFiles {
   std::vector<proto::SourceColumnFile> source_columns_;  // By range, if sources are omitted.
   std::vector<uint64_t> range_starts_;
   std::vector<uint64_t> unit_starts_;
-  std::vector<ChecksumLocation> checksum_locations_;                   // By range.
-  std::vector<std::unique_ptr<ChecksumFileReader>> checksum_readers_;  // Null until opened.
-  std::vector<std::unique_ptr<RangeReader>> readers_;                  // Null until opened.
+  std::vector<ChecksumLocation> checksum_locations_;                     // By range.
+  std::vector<std::unique_ptr<ChecksumFileReader>> checksum_readers_;    // Null until opened.
+  std::vector<std::unique_ptr<ChecksumFileReader>> computed_checksums_;  // By range; mostly null.
+  std::vector<std::unique_ptr<RangeReader>> readers_;                    // Null until opened.
 };
 
 }  // namespace rangesort::output

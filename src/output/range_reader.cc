@@ -15,8 +15,13 @@ Result<uint64_t> ChecksumFileReader::read_checksum(uint64_t checksum_index) {
   if (!pages_.contains(first_index)) {
     std::vector<uint64_t> page(
         std::min(page_checksum_count_, file_.size_bytes() / kBlockChecksumBytes - first_index));
-    RS_RETURN_IF_ERROR(storage::read_file_range(file_, first_index * kBlockChecksumBytes,
-                                                std::as_writable_bytes(std::span(page))));
+    if (compute_checksums_) {
+      RS_ASSIGN_OR_RETURN(const std::string checksums, compute_checksums_());
+      checksums.copy(reinterpret_cast<char*>(page.data()), page.size() * kBlockChecksumBytes);
+    } else {
+      RS_RETURN_IF_ERROR(storage::read_file_range(file_, first_index * kBlockChecksumBytes,
+                                                  std::as_writable_bytes(std::span(page))));
+    }
     if (pages_.size() == max_page_count_) pages_.clear();
     pages_[first_index] = std::move(page);
   }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <utility>
@@ -35,6 +36,14 @@ class ChecksumFileReader {
         page_checksum_count_(page_checksum_count),
         max_page_count_(max_page_count) {}
 
+  // For the checksums of one range, which `compute_checksums` returns as `file` would store them.
+  ChecksumFileReader(const proto::InputFile& file,
+                     std::function<Result<std::string>()> compute_checksums)
+      : file_(file),
+        page_checksum_count_(file.size_bytes()),
+        max_page_count_(1),
+        compute_checksums_(std::move(compute_checksums)) {}
+
   const std::string& get_url() const { return file_.url(); }
   Result<uint64_t> read_checksum(uint64_t checksum_index);
   // Frees the cached pages if `end_index` is the end of the file.
@@ -44,6 +53,7 @@ class ChecksumFileReader {
   const proto::InputFile file_;
   const uint64_t page_checksum_count_;
   const size_t max_page_count_;
+  const std::function<Result<std::string>()> compute_checksums_;  // Empty if the file exists.
   Mutex mutex_;
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> pages_ ABSL_GUARDED_BY(mutex_);
 };

@@ -14,7 +14,7 @@ from support.checker import check_output
 from support.credential_service import issue_credentials
 from support.datasets import KEY, Dataset
 from support.gated_job import run_to_full_output
-from support.process import wait_until
+from support.process import Process, wait_until
 from support.records import create_job, make_records
 from support.releases import get_release_program
 
@@ -91,3 +91,26 @@ def test_policy_of_the_manual_protects_source_columns(cluster, storage, minio_se
     client = create_client_with_manual_policy(minio_server, storage.bucket)
     with pytest.raises(botocore.exceptions.ClientError, match="AccessDenied"):
         client.delete_object(Bucket=storage.bucket, Key="output/_data/job/part-00000.dat.sources")
+
+
+def test_output_stays_readable_after_release_1_0_has_deleted_its_checksums(cluster, storage):
+    job = create_job(storage, make_records(20_000), "--ranges", 3)
+    options = [*map(str, job.get_options())]
+    cluster.run_command("sort", *options, "--workers", 1)
+    url = cluster.run_command("read", storage.get_url("output"),
+                              "--list-outputs").stdout.decode().strip()
+    content = cluster.run_command("read", url).stdout
+    program, address = get_release_program("1.0"), cluster.coordinator_addresses[0]
+    coordinator = Process(
+        [program, "coordinator", "--state", cluster.directory / "state", "--listen", address],
+        cluster.directory / "logs/old-coordinator.log", cluster.environment).start()
+    cluster.callback(coordinator.kill)
+    coordinator.wait_for_log("became leader")
+    subprocess.run([program, "submit", "--coordinator", address, *options],
+                   env=cluster.environment, check=True)
+    wait_until(lambda: not any("_checksums" in path for path in storage.list_files("output")),
+               "release 1.0 deletes the checksum file")
+    assert len(content) == job.records.size
+    assert cluster.run_command("read", url).stdout == content
+    assert b"".join(cluster.run_command("read", url, "--shard", f"{index}/2").stdout
+                    for index in range(2)) == content

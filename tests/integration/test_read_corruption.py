@@ -9,8 +9,8 @@ import pytest
 
 import rangesort
 from support.checker import read_manifest
-from support.outputs import (get_output_url, make_skewed_records, pin_urls, publish_records,
-                             remove_added_members, serialize_manifest)
+from support.outputs import (damage_range, get_output_url, make_skewed_records, pin_urls,
+                             publish_records, remove_added_members, serialize_manifest)
 from support.process import USES_SANITIZER
 from support.records import make_records, sort_records
 from support.zstd_files import exchange_frames, split_frames
@@ -249,10 +249,13 @@ def test_removing_members_or_files_does_not_disable_the_checks(cluster, storage,
     storage.write_file(path, serialize_manifest({**manifest, "member_of_a_later_release": [1]}))
     assert reads.count_failures() == 0
     storage.delete_file(f"{job.output}/_checksums-00000.bin")
-    assert reads.count_failures(prefix=reads.get_parcel_id(0)) == 2
-    for command in ("verify", "ranges"):
+    assert reads.count_failures() == reads.count_failures(prefix=reads.get_parcel_id(0)) == 0
+    for command, status in (("verify", 1), ("ranges", 0)):
         assert "_checksums-00000.bin is in the manifest but is missing" in cluster.run_command(
-            command, reads.url, expected_status=1).stderr
+            command, reads.url, expected_status=status).stderr
+    damage_range(job, 0, "corrupt")
+    result = cluster.run_command("read", reads.url, expected_status=1)
+    assert "block_digest=" in result.stderr and result.stdout == b""
 
 
 def test_deeply_nested_manifest_is_refused_within_a_memory_limit(cluster, storage):

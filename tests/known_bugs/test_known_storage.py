@@ -1,12 +1,10 @@
 """Faulty stores and mounts, their settings, and a downgrade."""
 
-import contextlib
 import itertools
 import subprocess
 
 import pytest
 
-from support.delayed_segment import replace_segment_by_delayed_put
 from support.fuse_mounts import mount_storage
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
@@ -18,34 +16,33 @@ from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 
-@mark_known_bug(584)
+@mark_known_bug(640)
 @on_s3
-def test_delayed_takeover_replaces_no_segment_of_the_leader(cluster, storage, minio_server):
-    job = create_job(storage, make_records(1000))
-    _, log = replace_segment_by_delayed_put(cluster, minio_server, job, is_takeover=True)
-    with expect_bug():
-        assert "corrupt state log" not in log
+def test_delayed_request_of_release_1_0_writes_no_manifest_into_a_deleted_output(
+        cluster, storage, minio_server):
+    """Releases up to 1.2 publish with one PUT, which nothing can abort."""
+    delayed_requests = []
 
+    def delay_request(request):
+        delayed_requests.append(request)
+        request.rfile.read()
 
-@mark_known_bug(784)
-@on_s3
-def test_repeated_command_of_release_1_0_deletes_no_published_file(cluster, storage):
-    options = [*map(str, create_job(storage, make_records(1000)).get_options())]
-    cluster.run_command("sort", *options, "--workers", 1)
-    published_paths = storage.list_files("output")
-    program, address = get_release_program("1.0"), cluster.coordinator_addresses[0]
-    coordinator = Process(
-        [program, "coordinator", "--state", cluster.directory / "state", "--listen", address],
-        cluster.directory / "logs/old-coordinator.log", cluster.environment).start()
-    cluster.callback(coordinator.kill)
-    coordinator.wait_for_log("became leader")
-    result = subprocess.run([program, "submit", "--coordinator", address, *options],
-                            env=cluster.environment)
-    if result.returncode == 0:  # It has attached to the published job.
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: storage.list_files("output") != published_paths, "the cleanup", 60)
+    options = [*map(str, create_job(storage, make_records(1000)).get_options()), "--workers", "1"]
+    direct_environment = dict(cluster.environment)
+    proxy = insert_s3_proxy(cluster, minio_server)
+    proxy.add_rule(r"^PUT \S*/output/_manifest\.json", itertools.repeat(delay_request))
+    command = Process([get_release_program("1.0"), "sort", *options],
+                      cluster.directory / "logs/old-sort.log", cluster.environment).start()
+    cluster.callback(command.kill)
+    wait_until(lambda: delayed_requests, "release 1.0 sends the manifest")
+    command.kill()
+    cluster.environment = direct_environment
+    storage.delete_directory("output")
+    assert delayed_requests[0].fetch_reply().status == 200
+    result = cluster.run_command("read", storage.get_url("output"), expected_status=None)
+    assert result.returncode != 0 and result.stdout == b""
     with expect_bug():
-        assert storage.list_files("output") == published_paths
+        assert storage.list_files("output") == []
 
 
 @mark_known_bug(632)
