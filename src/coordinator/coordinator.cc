@@ -52,6 +52,7 @@ class Server {
         state_directory_(*state_storage, resolved_url, options),
         loop_(state_log::StateLog(state_storage, resolved_url,
                                   {.checks_log_identity = !is_s3_url(resolved_url),
+                                   .copies_commands = is_s3_url(resolved_url),
                                    .open_directory = std::bind_front(
                                        &StateDirectory::open_directory, &state_directory_)}),
               {.standby = options.standby,

@@ -1,6 +1,7 @@
 // Files in the state directory, each named by a 20-digit number:
 //   N.segment   the N-th segment, from 1; it holds the checksum of segment N - 1
 //   N.snapshot  the state after segment N
+//   N.C.copy    the N-th segment, if it has the checksum C (16 hex digits); see copies_commands
 //   E.takeover  asks the leader of epoch E to stop appending
 //
 // A leader's next number is either free or holds its successor's epoch segment, which is never
@@ -11,6 +12,8 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -30,6 +33,7 @@ constexpr std::string_view kSegmentSuffix = ".segment";
 constexpr std::string_view kSnapshotSuffix = ".snapshot";
 constexpr std::string_view kTakeoverSuffix = ".takeover";
 constexpr size_t kNumberDigitCount = 20;
+constexpr size_t kFileHeaderBytes = 16;
 constexpr uint64_t kMaxFileBytes = INT32_MAX;  // The limit of protobuf.
 // Larger snapshots are rarer, so that their total cost grows only with the number of segments. A
 // new leader then replays at most 2,000 segments after the 30 MB of 100,000 ranges.
@@ -57,6 +61,28 @@ std::set<uint64_t> find_numbers(const std::vector<storage::FileInfo>& files,
   return numbers;
 }
 
+std::string get_copy_url(const std::string& directory_url, uint64_t number, uint64_t checksum) {
+  return get_file_url(directory_url, number, fmt::format(".{:016x}.copy", checksum));
+}
+
+// Returns the checksums of the copies by segment number.
+std::multimap<uint64_t, uint64_t> find_copies(const std::vector<storage::FileInfo>& files,
+                                              const std::string& directory_url) {
+  std::multimap<uint64_t, uint64_t> copies;
+  for (const storage::FileInfo& file : files) {
+    const std::string name = storage::get_base_name(file.url);
+    uint64_t number = 0;
+    uint64_t checksum = 0;
+    if (name.ends_with(".copy") && name.size() > kNumberDigitCount &&
+        absl::SimpleAtoi(name.substr(0, kNumberDigitCount), &number) &&
+        absl::SimpleHexAtoi(name.substr(kNumberDigitCount + 1, 2 * sizeof checksum), &checksum) &&
+        file.url == get_copy_url(directory_url, number, checksum)) {
+      copies.emplace(number, checksum);
+    }
+  }
+  return copies;
+}
+
 uint64_t get_highest_number(const std::set<uint64_t>& numbers) {
   return numbers.empty() ? 0 : *numbers.rbegin();
 }
@@ -80,6 +106,7 @@ struct StateLog::Listing {
 
   std::set<uint64_t> segment_numbers;
   uint64_t snapshot_number = 0;  // Of the newest snapshot.
+  std::multimap<uint64_t, uint64_t> copies;
 };
 
 StateLog::PendingSegment::PendingSegment(proto::LogSegment next_segment)
@@ -127,6 +154,10 @@ Status LogCompaction::compact_log() {
   };
   RS_RETURN_IF_ERROR(delete_below(segment_number, kSnapshotSuffix));
   RS_RETURN_IF_ERROR(delete_below(segment_number + 1, kSegmentSuffix));
+  for (const auto& [number, checksum] : find_copies(files, directory_url)) {
+    if (number > segment_number) break;
+    RS_RETURN_IF_ERROR(storage->delete_file(get_copy_url(directory_url, number, checksum)));
+  }
   return delete_below(epoch, kTakeoverSuffix);
 }
 
@@ -172,7 +203,8 @@ Status StateLog::take_over(const std::string& epoch_id, Takeover takeover) {
     if (is_fenced(status)) continue;
     RS_RETURN_IF_ERROR(status);
     RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
-    if (listing.snapshot_number < number &&
+    // With a copy, this write has replaced a leader's segment.
+    if (listing.snapshot_number < number && !listing.copies.contains(number) &&
         listing.find_missing_segment(listing.snapshot_number, number) == 0) {
       apply_segment(pending.segment, pending.content);
       is_leader_ = true;
@@ -237,7 +269,8 @@ Result<StateLog::Listing> StateLog::list_log() {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage_->list_files(directory_url_));
   Listing listing{find_numbers(files, directory_url_, kSegmentSuffix),
-                  get_highest_number(find_numbers(files, directory_url_, kSnapshotSuffix))};
+                  get_highest_number(find_numbers(files, directory_url_, kSnapshotSuffix)),
+                  find_copies(files, directory_url_)};
   const bool is_empty = listing.segment_numbers.empty() && listing.snapshot_number == 0;
   if (is_empty && has_seen_log_) {
     return storage::make_storage_error(
@@ -302,13 +335,16 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
   const bool rereads_head =
       verify_head && head_.number() == last_number && last_number > snapshot_number_;
   const uint64_t missing_number = listing.find_missing_segment(head_.number(), last_number);
+  const uint64_t first_number = head_.number() + (rereads_head ? 0 : 1);
   std::vector<std::string> urls;
-  for (uint64_t number = head_.number() + (rereads_head ? 0 : 1);
+  for (uint64_t number = first_number;
        number <= (missing_number != 0 ? missing_number : last_number); ++number) {
     urls.push_back(get_file_url(directory_url_, number, kSegmentSuffix));
   }
-  RS_ASSIGN_OR_RETURN(const std::vector<std::string> contents,
-                      storage_->read_files(urls, kMaxFileBytes));
+  RS_ASSIGN_OR_RETURN(std::vector<std::string> contents, storage_->read_files(urls, kMaxFileBytes));
+  for (size_t index = 0; index < urls.size(); ++index) {
+    RS_RETURN_IF_ERROR(restore_from_copies(listing, first_number + index, contents[index]));
+  }
   const auto decode_segment = [&](size_t index) -> Result<proto::LogSegment> {
     if (index == urls.size()) return absl::OutOfRangeError("the log ends");
     return decode_log_segment(contents[index], urls[index]);
@@ -325,20 +361,43 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
           "corrupt state log: number={} log_id={} does not follow number={} log_id={}",
           segment.number(), segment.log_id(), head_.number(), head_.log_id());
     }
-    if (!next.ok() || !try_restore_epoch_segment(*next)) apply_segment(segment, contents[index]);
+    if (!next.ok() || !try_restore_empty_segment(*next)) apply_segment(segment, contents[index]);
   }
   // A listing can miss a segment that was created during it.
   return head_.number() < last_number ? replay_listing(listing, verify_head) : Status();
 }
 
-// A store that ignores If-None-Match lets the delayed write of a fenced leader replace its
-// successor's epoch segment. That has no records, so the next segment determines its content, and
-// proves it by its checksum. Applies the segment if so.
-bool StateLog::try_restore_epoch_segment(const proto::LogSegment& next) {
-  const PendingSegment original(make_epoch_segment(next.epoch_id(), next.epoch()));
-  if (get_segment_checksum(original.content) != next.previous_checksum()) return false;
-  apply_segment(original.segment, original.content);
-  return true;
+// A copy is written only after its segment, so it precedes another write with the same predecessor.
+// Sets `content`, that of the segment, to such a copy. Any other copy is left from another log.
+Status StateLog::restore_from_copies(const Listing& listing, uint64_t number,
+                                     std::string& content) {
+  const std::string segment_url = get_file_url(directory_url_, number, kSegmentSuffix);
+  for (auto [copy, end] = listing.copies.equal_range(number); copy != end; ++copy) {
+    if (content.size() > kFileHeaderBytes && get_segment_checksum(content) == copy->second) break;
+    const std::string url = get_copy_url(directory_url_, number, copy->second);
+    RS_ASSIGN_OR_RETURN(const proto::LogSegment segment, decode_log_segment(content, segment_url));
+    RS_ASSIGN_OR_RETURN(std::string copy_content, storage_->read_file(url, kMaxFileBytes));
+    RS_ASSIGN_OR_RETURN(const proto::LogSegment original, decode_log_segment(copy_content, url));
+    if (original.previous_checksum() != segment.previous_checksum()) continue;
+    log_warning("the store has ignored If-None-Match for file={}; using copy={}", segment_url, url);
+    content = std::move(copy_content);
+    break;
+  }
+  return {};
+}
+
+// A store that ignores If-None-Match lets a delayed write replace an epoch segment or a lease.
+// Those have no records, so the next segment determines their content, and proves it by its
+// checksum. Applies the segment if so.
+bool StateLog::try_restore_empty_segment(const proto::LogSegment& next) {
+  return std::ranges::any_of(
+      std::array{make_epoch_segment(next.epoch_id(), next.epoch()), make_next_segment()},
+      [&](const proto::LogSegment& segment) {
+        const std::string content = encode_log_segment(segment);
+        if (get_segment_checksum(content) != next.previous_checksum()) return false;
+        apply_segment(segment, content);
+        return true;
+      });
 }
 
 void StateLog::apply_segment(const proto::LogSegment& segment, std::string_view content) {
@@ -466,7 +525,14 @@ Status StateLog::write_queued_records() {
     if (status.ok()) status = write_segment(pending);
     if (is_fenced(status)) is_leader_ = false;
     RS_RETURN_IF_ERROR(status);
-    is_repair_due_ |= std::ranges::any_of(pending.segment.records(), is_client_command);
+    const bool has_command = std::ranges::any_of(pending.segment.records(), is_client_command);
+    if (has_command && options_.copies_commands) {
+      RS_RETURN_IF_ERROR(storage::ignore_already_exists(
+          storage_->create_if_absent(get_copy_url(directory_url_, pending.segment.number(),
+                                                  get_segment_checksum(pending.content)),
+                                     pending.content)));
+    }
+    is_repair_due_ |= has_command;
     apply_segment(pending.segment, pending.content);
     pending_segment_.reset();
   }

@@ -26,6 +26,9 @@ struct StateLogOptions {
   // Whether the leader makes sure before every segment that the directory holds its log. A path can
   // lead to another directory at any time, as after a remount on a file server; a bucket cannot.
   bool checks_log_identity = false;
+  // Whether the leader stores a second copy of each segment with a client's command, under a name
+  // that no other writer uses. A store that ignores If-None-Match at times may replace the segment.
+  bool copies_commands = false;
   // A larger state gets no snapshot, and stays in its segments. Protobuf's limit, less the header.
   uint64_t max_snapshot_bytes = INT32_MAX - 16;
   // Returns the cluster id. With kWrite it is the first step of each takeover, and creates the
@@ -119,7 +122,8 @@ class StateLog {
   Result<Listing> list_log();
   Status replay_log(bool verify_head);
   Status replay_listing(const Listing& listing, bool verify_head);
-  bool try_restore_epoch_segment(const proto::LogSegment& next);
+  Status restore_from_copies(const Listing& listing, uint64_t number, std::string& content);
+  bool try_restore_empty_segment(const proto::LogSegment& next);
   void apply_segment(const proto::LogSegment& segment, std::string_view content);
   proto::LogSegment make_next_segment() const;
   proto::LogSegment make_epoch_segment(const std::string& epoch_id, uint64_t minimum_epoch) const;

@@ -31,8 +31,11 @@ INSTANTIATE_TEST_SUITE_P(ChecksLogIdentity, StateLogTest, testing::Bool(),
 
 struct LogDirectory {
   StateLog open_log() {
-    return {
-        &storage, "/state", {.snapshot_interval = 4, .checks_log_identity = checks_log_identity}};
+    return {&storage,
+            "/state",
+            {.snapshot_interval = 4,
+             .checks_log_identity = checks_log_identity,
+             .copies_commands = !checks_log_identity}};
   }
 
   StateLog start_leader(const std::string& epoch_id) {
@@ -326,6 +329,61 @@ TEST_P(StateLogTest, EpochSegmentThatADelayedWriteReplacedIsRestored) {
   const StateLog last = directory.start_leader("last");
   EXPECT_EQ(get_names(last), Names{"confirmed"});
   EXPECT_EQ(last.get_epoch(), 3);
+}
+
+Status append_command(StateLog& log, const std::string& job_id) {
+  proto::LogRecord record;
+  record.set_job_id(job_id);
+  record.mutable_creation()->set_job_id(job_id);
+  return log.append_records({record});
+}
+
+// Returns the file that a takeover would create now as the segment at `url`.
+std::string prepare_delayed_takeover(LogDirectory& directory, const std::string& url) {
+  const storage::MemoryStorage::Files files = directory.storage.get_files();
+  directory.start_leader("delayed");
+  std::string content = *directory.storage.get_files().at(url).content;
+  directory.storage.set_files(files);
+  return content;
+}
+
+TEST_P(StateLogTest, LeaseThatADelayedTakeoverReplacedIsRestored) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  const std::string url = fmt::format("/state/{:020}.segment", 2);
+  const std::string delayed_content = prepare_delayed_takeover(directory, url);
+  ASSERT_EQ(leader.append_records({}), Status());
+  ASSERT_EQ(append_name(leader, "confirmed"), Status());
+  directory.storage.put_file(url, delayed_content);
+  EXPECT_EQ(get_names(directory.start_leader("last")), Names{"confirmed"});
+}
+
+TEST(StateLogCopyTest, CommandThatADelayedTakeoverReplacedIsRestored) {
+  for (const bool is_last_segment : {true, false}) {
+    LogDirectory directory{.checks_log_identity = false};
+    StateLog leader = directory.start_leader("first");
+    const std::string url = fmt::format("/state/{:020}.segment", 2);
+    const std::string delayed_content = prepare_delayed_takeover(directory, url);
+    ASSERT_EQ(append_command(leader, "confirmed"), Status());
+    if (!is_last_segment) ASSERT_EQ(leader.append_records({}), Status());
+    directory.storage.put_file(url, delayed_content);
+    for (const char* const epoch_id : {"second", "third"}) {
+      ASSERT_EQ(directory.start_leader(epoch_id).get_state().jobs_size(), 1) << is_last_segment;
+    }
+    StateLog last = directory.start_leader("last");
+    directory.append_and_compact(last, 4);
+    for (const auto& [file_url, file] : directory.storage.get_files()) {
+      EXPECT_FALSE(file_url.ends_with(".copy")) << file_url;
+    }
+  }
+}
+
+TEST(StateLogCopyTest, TakeoverThatReplacesACommandAdoptsIt) {
+  LogDirectory directory{.checks_log_identity = false};
+  StateLog leader = directory.start_leader("first");
+  ASSERT_EQ(append_command(leader, "confirmed"), Status());
+  ASSERT_EQ(directory.storage.delete_file(fmt::format("/state/{:020}.segment", 2)), Status());
+  EXPECT_EQ(directory.start_leader("second").get_state().jobs_size(), 1);
 }
 
 TEST_P(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {

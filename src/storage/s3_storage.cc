@@ -345,6 +345,14 @@ Status S3Storage::create_manifest(const std::string& url, const PublishRequest& 
     return change_error_code(status, StatusCode::kUnavailable);
   }
   RS_RETURN_IF_ERROR(status);
+  // On a store that ignores the condition at times, another job's upload may replace the manifest.
+  // It has done so by now, is aborted here, or starts later and finds the manifest. A store that
+  // refuses these requests leaves only the condition.
+  abort_uploads(*client_, url).IgnoreError();
+  if (const Result<std::string> stored = read_file(url, UINT32_MAX);
+      stored.ok() && *stored != request.manifest.content) {
+    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
+  }
   return inject_fault("create.done", url);
 }
 

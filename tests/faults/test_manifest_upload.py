@@ -97,6 +97,17 @@ def test_aborted_upload_of_the_manifest_is_repeated(cluster, storage, proxy):
     check_output(job)
 
 
+def test_delayed_request_of_another_cluster_replaces_no_manifest(cluster, storage, proxy):
+    """Without its upload, it fails even on a store that ignores the condition."""
+    job = create_job(storage, make_records(1000))
+    _, request = submit_with_delayed_manifest(cluster, proxy, job)
+    cluster.run_command("sort", *job.get_options(), "--workers", 1)
+    assert is_published(job)
+    storage.delete_file("output/_manifest.json")  # Such a store overlooks it.
+    assert request.fetch_reply().status == 404
+    assert not is_published(job)
+
+
 def test_store_that_ignores_the_condition_of_an_upload_is_refused(cluster, storage, proxy):
     result = Reply(200, b"<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
     proxy.add_rule(r"^POST (?s:.*)\nif-none-match: ",

@@ -117,9 +117,11 @@ def test_leader_accepts_no_job_while_all_log_files_are_absent(cluster, storage):
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
-def test_delayed_put_of_a_fenced_leader_loses_no_job(cluster, storage, minio_server):
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_delayed_put_of_another_coordinator_loses_no_job(cluster, storage, minio_server,
+                                                         is_takeover):
     job = create_job(storage, make_records(1000))
-    job_id, log = replace_segment_by_delayed_put(cluster, minio_server, job, is_takeover=False)
+    job_id, log = replace_segment_by_delayed_put(cluster, minio_server, job, is_takeover)
     assert "corrupt state log" not in log
     cluster.start(1)
     cluster.wait_for_job(job_id)
@@ -127,11 +129,35 @@ def test_delayed_put_of_a_fenced_leader_loses_no_job(cluster, storage, minio_ser
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
-def test_replaced_segment_with_records_stops_the_coordinator(cluster, storage, minio_server):
-    """No other copy of those records exists, so the store must enforce the condition."""
+def test_delayed_takeover_that_replaces_a_submission_loses_no_job(cluster, storage):
+    """The takeover runs on a copy of the state, and its segment then replaces the leader's."""
     job = create_job(storage, make_records(1000))
-    _, log = replace_segment_by_delayed_put(cluster, minio_server, job, is_takeover=True)
-    assert "corrupt state log" in log
+    gate = cluster.create_gate()
+    leader = cluster.start_coordinator(faults=gate.make_rule("coordinator.before_log.job"))
+    submit = cluster.start_process("submit", *cluster.get_coordinator_option(), "--detach",
+                                   *job.get_options())
+    leader.wait_for_fault("coordinator.before_log.job")
+    earlier_paths = storage.list_files("state")
+    for path in earlier_paths:
+        storage.write_file(f"other-{path}", storage.read_file(path))
+    rival = cluster.start_process("coordinator", "--state", storage.get_url("other-state"),
+                                  "--listen", "127.0.0.1:0")
+    rival.wait_for_log("became leader")
+    rival.kill()
+    gate.open()
+    assert submit.wait_for_exit() == 0
+    leader.kill()
+    path, *later_paths = sorted(path for path in storage.list_files("state")
+                                if path.endswith(".segment") and path not in earlier_paths)
+    assert storage.get_url(job.output).encode() in storage.read_file(path)
+    for later_path in later_paths:  # The leader might have died before these.
+        storage.delete_file(later_path)
+    storage.write_file(path, storage.read_file(f"other-{path}"))
+    leader.restart()
+    [status] = cluster.run_client("status")["jobs"]
+    cluster.start_worker()
+    cluster.wait_for_job(status["job_id"])
+    check_output(job)
 
 
 # Writes of the state log that take long, or that a pause could interrupt.
