@@ -128,6 +128,13 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
                              "options of another command for output={}",
                              job_.job_id(), job_.output());
     }
+    // Submitting it again could undo a cancellation that the restored state lacks too.
+    if (job_.state() == proto::PREPARED && !submitted.prepare()) {
+      mismatch_ = make_error(StatusCode::kUnavailable,
+                             "job_id={} is only prepared again, as after a restore of the "
+                             "coordinator's state: repeat this command to continue it",
+                             job_.job_id());
+    }
   }
   for (const std::string& notice : reply.notices()) print_once("notice: " + notice);
   for (const std::string& warning : format_warnings(job_, get_unix_ms())) print_once(warning);
