@@ -2,6 +2,7 @@
 
 import functools
 import random
+import re
 import signal
 import subprocess
 import time
@@ -70,6 +71,22 @@ class ElasticFaultInjector(FaultInjector):
         for worker, process_id in self._workers_with_rules:
             if worker.pid == process_id:
                 self._kill_process(worker)
+
+    def remove_forgotten_runs(self, paths: list[Any]) -> list[Any]:
+        """Returns `paths` without the runs of the jobs that a restored state has no trace of.
+        Those stay for --retain-failed in scratch, and for good in run storage."""
+        if not self.has_restored_state():
+            return paths
+        directory = str(self._state_version)
+        state = b"".join(self._storage.read_file(f"{directory}/{path}") or b""
+                         for path in self._storage.list_files(directory))
+
+        def is_forgotten(path: str) -> bool:
+            if job := re.search(r"_runs-([^/]+)", path):
+                return job[1].encode() not in state
+            run_set = re.search(r"/([0-9a-f]{16})-[^/]*\.run$", path)
+            return bool(run_set and int(run_set[1], 16).to_bytes(8, "little") not in state)
+        return [path for path in paths if not is_forgotten(str(path))]
 
     def add_workers(self) -> list[str]:
         count = len(self._cluster.workers)

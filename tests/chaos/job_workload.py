@@ -1,5 +1,6 @@
 """A prepared job whose input changes, urgent jobs beside it, and then a merge of their outputs."""
 
+import contextlib
 import dataclasses
 import itertools
 import time
@@ -8,13 +9,15 @@ from typing import Any
 
 import numpy as np
 
-from chaos.elastic_faults import ElasticFaultInjector
+from chaos.elastic_faults import ElasticFaultInjector, can_name_hosts
 from chaos.record_tables import DuplicateRule, Key, Table, concatenate_tables
 from chaos.workload import ENCODERS, Workload
 from support.process import wait_until
 
 MIN_BALANCED_RECORD_COUNT = 10_000
 MAX_RANGE_RATIO = 1.1
+OLD_WORKER_COUNT = 2
+SPREADING_TIMEOUT_SECONDS = 90
 
 
 class JobWorkload(Workload):
@@ -117,12 +120,13 @@ class JobWorkload(Workload):
 
 
 class GrowthWorkload(JobWorkload):
-    """One host maps the input and serves it slowly. Five more join during the reduces."""
+    """One host maps the input and serves it slowly. Five more join during the reduces, and in
+    half of the seeds a standby then takes over."""
 
     def start_cluster(self, injector: ElasticFaultInjector) -> list[str]:
         injector.has_host_names = True
         injector.worker_rules = ["fetch.serve=sleep:700"]
-        addresses = injector.start_cluster(worker_count=2)
+        addresses = injector.start_cluster(worker_count=OLD_WORKER_COUNT)
         self.coordinator_option = ["--coordinator", ",".join(addresses)]
         self._options = [*self.draw_output_options()[:2], "--ranges", 150]
         with ThreadPoolExecutor(1) as executor:
@@ -130,8 +134,10 @@ class GrowthWorkload(JobWorkload):
         injector.clear_worker_rules()
         while injector.add_workers():
             pass
+        if self.generator.random() < 0.5:
+            self.history.record_event("fault", kind="kill_leader", target=injector.kill_leader())
         with ThreadPoolExecutor(1) as executor:
-            injector.supervise_until_done(executor.submit(time.sleep, self.generator.uniform(0, 6)))
+            injector.supervise_until_done(executor.submit(self._check_spreading))
         return addresses
 
     def run_clients(self) -> None:
@@ -139,6 +145,23 @@ class GrowthWorkload(JobWorkload):
         self._check_job("main", self._tables, self.key)
 
     def _start_reduces(self) -> None:
-        job_id = self._submit_job(["input"], "main", self.key, *self._options, "--detach")["job_id"]
-        wait_until(lambda: self.run_json("status", job_id, *self.coordinator_option)["phase"] in (
-            "reduce", "commit", "done"), "the reduces start")
+        self._job_id = self._submit_job(["input"], "main", self.key, *self._options,
+                                        "--detach")["job_id"]
+        wait_until(lambda: self._query_job("status")["phase"] in ("reduce", "commit", "done"),
+                   "the reduces start")
+
+    def _query_job(self, command: str) -> dict:
+        return self.run_json(command, self._job_id, *self.coordinator_option)
+
+    def _check_spreading(self) -> None:
+        """The random faults follow, while the runs move. Each old worker keeps at least one run."""
+        def list_event_types() -> set[str]:
+            return {event["type"] for event in self._query_job("events")["events"]}
+
+        if self._query_job("status")["maps"]["total"] <= OLD_WORKER_COUNT or not can_name_hosts():
+            return
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: list_event_types() & {"runs_spread", "job_succeeded"},
+                       "the runs spread", SPREADING_TIMEOUT_SECONDS)
+        types = list_event_types()
+        self.check_promise("runs_spread", types & {"runs_spread", "job_succeeded"}, types)

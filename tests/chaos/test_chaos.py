@@ -6,8 +6,11 @@ import sys
 import pytest
 
 from chaos.checker import count_coverage, find_violations
+from chaos.elastic_faults import can_name_hosts
 from chaos.history import read_history
+from chaos.job_workload import GrowthWorkload, JobWorkload
 from chaos.run import record_run
+from chaos.workload import run_workload
 from support.cluster import BINARY, REPOSITORY
 
 
@@ -24,6 +27,21 @@ def test_csv_history_under_random_faults_has_no_violation(cluster):
     events = record_run(cluster, seed=4, duration_seconds=5, format_name="csv")
     assert find_violations(events) == {}
     assert any(group == "faults" for group, _ in count_coverage(events))
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_jobs_under_random_faults_keep_every_promise(cluster, seed):
+    coverage = run_workload(JobWorkload, cluster, seed, duration_seconds=12, megabytes=10)
+    assert any(group == "faults" for group, _ in coverage)
+
+
+@pytest.mark.skipif(not can_name_hosts(), reason="needs UTS namespaces")
+@pytest.mark.parametrize("seed", [1, 9, 10])
+def test_job_on_a_growing_cluster_keeps_every_promise(cluster, seed):
+    """These seeds have enough runs to spread, and the last two have a takeover before that."""
+    coverage = run_workload(GrowthWorkload, cluster, seed, duration_seconds=12, megabytes=10)
+    assert coverage["checks", "runs_spread"] == 1
 
 
 @pytest.mark.all_storages

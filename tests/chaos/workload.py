@@ -7,7 +7,6 @@ import json
 import random
 import subprocess
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -45,7 +44,6 @@ class Workload:
         self.record_count = max(1000, int(megabytes * 1e6 / self.schema.mean_record_bytes))
         self.environments = [cluster.environment]  # Each command draws one.
         self.coordinator_option: list[str] = []
-        self.has_restored_state: Callable[[], bool] = lambda: False
         self.storage_options: list[str] = []
         if self.generator.random() < 0.6:
             self.storage_options = ["--run-storage", self.storage.get_url(RUN_STORAGE_PATH)]
@@ -116,10 +114,7 @@ class Workload:
                 "command", start, arguments=command, exit_status=result.returncode,
                 stderr=result.stderr[-4000:],
                 reply=result.stdout[:20_000].decode() if "--json" in command else None)
-            # A state backup may be from before the command that continued a prepared job.
-            is_forgotten = (result.returncode == 1 and self.has_restored_state() and
-                            b'"state":"prepared"' in result.stdout)
-            if result.returncode != UNKNOWN_OUTCOME and not is_forgotten:
+            if result.returncode != UNKNOWN_OUTCOME:
                 break
             time.sleep(0.2)
         has_crashed = CRASH_PATTERN.search(result.stderr)
@@ -200,10 +195,16 @@ class Workload:
             self.coverage.update(("job_events", name) for name in {
                 event["type"] for event in json.loads(result.stdout)["events"]})
 
-    def check_cleanup(self) -> None:
+    def check_cleanup(self, injector: ElasticFaultInjector) -> None:
         def list_leftovers() -> list[Any]:
-            return self.storage.list_files(RUN_STORAGE_PATH) + [
-                path for worker in self.cluster.workers for path in worker.list_run_files()]
+            return injector.remove_forgotten_runs(self.storage.list_files(RUN_STORAGE_PATH) + [
+                path for worker in self.cluster.workers for path in worker.list_run_files()])
+
+        if injector.has_restored_state():  # A job that has succeeded since may be stopped again.
+            for job in self.run_json("status", *self.coordinator_option)["jobs"]:
+                if job["state"] in ("prepared", "failed"):
+                    self.run_command("cancel", job["job_id"], *self.coordinator_option,
+                                     statuses=(0, 1))
         with contextlib.suppress(AssertionError):
             wait_until(lambda: not list_leftovers(), "cleanup", CLEANUP_TIMEOUT_SECONDS)
         self.check_promise("no_run_outlives_its_job", not (paths := list_leftovers()), paths[:5])
@@ -219,7 +220,6 @@ def run_workload(workload_type: type[Workload], cluster: Cluster, seed: int,
         injector = ElasticFaultInjector(cluster, history, random.Random(seed))
         # The proxy for S3 faults is slow, so only a fifth of the commands use it.
         workload.environments = [*4 * workload.environments, cluster.environment]
-        workload.has_restored_state = injector.has_restored_state
         workload.write_input()
         workload.coordinator_option = ["--coordinator", ",".join(workload.start_cluster(injector))]
 
@@ -230,9 +230,7 @@ def run_workload(workload_type: type[Workload], cluster: Cluster, seed: int,
         clients = executor.submit(run_clients)
         injector.inject_faults(duration_seconds, clients.done)
         injector.supervise_until_done(clients)
-        # A restored state has forgotten jobs, and files of unknown jobs are never deleted.
-        if not injector.has_restored_state():
-            injector.supervise_until_done(executor.submit(workload.check_cleanup))
+        injector.supervise_until_done(executor.submit(workload.check_cleanup, injector))
         injector.record_process_health()
     events = read_history(history_path)
     process_history = IndexedHistory([event for event in events

@@ -10,6 +10,8 @@ namespace {
 // The old hosts must serve this many times their share of the cluster's threads. Less may be as
 // fast, since a host's link need not be the limit.
 constexpr double kMinImbalanceFactor = 3;
+// find_loaded_hosts passes over all runs.
+constexpr int kHeartbeatsPerCount = 4;
 
 }  // namespace
 
@@ -29,6 +31,39 @@ void RunSpreader::find_old_hosts() {
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (worker.join_time <= *first_map_time_) old_host_indexes_.insert(worker.host_index);
   }
+  if (!old_host_indexes_.empty()) return;
+  // A takeover or a new session has reset the join times.
+  if (job_.context.get_now() >= next_count_time_) {
+    next_count_time_ = job_.context.get_now() + kHeartbeatsPerCount * kPolicy.heartbeat_interval;
+    loaded_host_indexes_ = find_loaded_hosts();
+  }
+  old_host_indexes_ = loaded_host_indexes_;
+}
+
+// Returns the hosts that hold at least their threads' share of the runs.
+std::set<uint32_t> RunSpreader::find_loaded_hosts() const {
+  std::map<uint32_t, double> held_bytes;  // By host, like thread_counts.
+  std::map<uint32_t, double> thread_counts;
+  double total_thread_count = 0;
+  for (const Worker& worker : job_.cluster.workers.get_workers()) {
+    if (!worker.is_connected()) continue;
+    thread_counts[worker.host_index] += worker.hello.thread_count();
+    total_thread_count += worker.hello.thread_count();
+  }
+  for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
+    for (const auto& [name, stored_bytes] : catalog_.get_entry(index).stored_bytes_by_run) {
+      if (const std::optional<WorkerIndex> holder = runs_.find_best_holder(name)) {
+        held_bytes[job_.cluster.workers.get_worker(*holder).host_index] += stored_bytes;
+      }
+    }
+  }
+  std::set<uint32_t> host_indexes;
+  for (const auto& [host_index, size_bytes] : held_bytes) {
+    if (size_bytes * total_thread_count >= thread_counts[host_index] * job_.job.shuffle_bytes()) {
+      host_indexes.insert(host_index);
+    }
+  }
+  return host_indexes;
 }
 
 RunSpreader::Capacity RunSpreader::measure_capacity() const {
@@ -51,6 +86,12 @@ RunSpreader::Capacity RunSpreader::measure_capacity() const {
     capacity.map_bytes_per_ms =
         std::max(capacity.map_bytes_per_ms,
                  worker.get_map_bytes_per_ms() * worker.hello.max_task_count() / thread_count);
+  }
+  // An earlier leader has seen the maps.
+  const auto map_ms = job_.job.phase_ms().find(proto::MAP);
+  if (capacity.map_bytes_per_ms == 0 && capacity.old_thread_count > 0 &&
+      map_ms != job_.job.phase_ms().end() && map_ms->second > 0) {
+    capacity.map_bytes_per_ms = job_.job.input_bytes() / capacity.old_thread_count / map_ms->second;
   }
   return capacity;
 }

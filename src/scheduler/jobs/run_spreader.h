@@ -40,6 +40,7 @@ class RunSpreader {
   };
 
   void find_old_hosts();
+  std::set<uint32_t> find_loaded_hosts() const;
   Capacity measure_capacity() const;
   bool is_divisible(const RunCatalog::Entry& entry) const;
   std::vector<RunName> select_excess_runs(const Capacity& capacity, double served_bytes_per_ms);
@@ -50,6 +51,8 @@ class RunSpreader {
   std::optional<Instant> first_map_time_;
   Instant next_check_time_;
   std::set<uint32_t> old_host_indexes_;
+  std::set<uint32_t> loaded_host_indexes_;  // Valid until next_count_time_.
+  Instant next_count_time_;
   std::optional<Sample> sample_;            // Of the previous check, if reducers were waiting.
   std::map<RunName, WorkerIndex> sources_;  // Of the runs that have yet to move.
 };
