@@ -39,7 +39,7 @@ def test_jobs_under_random_faults_keep_every_promise(cluster, seed):
 @pytest.mark.skipif(not can_name_hosts(), reason="needs UTS namespaces")
 @pytest.mark.parametrize("seed", [1, 9, 10])
 def test_job_on_a_growing_cluster_keeps_every_promise(cluster, seed):
-    """These seeds have enough runs to spread, and the last two have a takeover before that."""
+    """These seeds have enough runs to spread, and the last has a takeover before that."""
     coverage = run_workload(GrowthWorkload, cluster, seed, duration_seconds=12, megabytes=10)
     assert coverage["checks", "runs_spread"] == 1
 

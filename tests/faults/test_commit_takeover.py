@@ -22,6 +22,13 @@ def proxy(cluster, minio_server):
     return insert_s3_proxy(cluster, minio_server)
 
 
+def sort_without_aborting_uploads(cluster, proxy, job):
+    """The store refuses this job's abort of the delayed upload."""
+    rule = proxy.add_rule(ABORT_UPLOAD, [make_error_action(403, "AccessDenied")])
+    sort_locally(cluster, job)
+    assert rule.match_count == 1
+
+
 def start_successor(cluster, faults=""):
     """Starts the next leader. Clients try it first, since a paused leader does not answer."""
     successor = cluster.start_coordinator(faults=faults)
@@ -201,7 +208,7 @@ def test_cancellation_after_output_exists_aborts_an_upload_without_marker(cluste
     job = create_job(storage, make_records(1000))
     job_id, request = submit_with_delayed_manifest(cluster, proxy, job)
     storage.delete_directory("output")
-    sort_locally(cluster, job)
+    sort_without_aborting_uploads(cluster, proxy, job)
     cluster.start_coordinator()
     assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_exists"
     storage.delete_file("output/_manifest.json")
@@ -231,7 +238,7 @@ def test_plain_text_reply_of_a_gateway_confirms_no_abort(cluster, storage, proxy
     job_id, request = submit_with_delayed_manifest(cluster, proxy, job)
     storage.delete_directory(job.output)
     if cause == "output_exists":
-        sort_locally(cluster, job)
+        sort_without_aborting_uploads(cluster, proxy, job)
     rule = proxy.add_rule(ABORT_UPLOAD, [send_gateway_reply])
     for expected_status in (3, 0) if cause == ABORTED else ():
         abort_transaction(cluster, expected_status=expected_status)
