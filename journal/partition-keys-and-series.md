@@ -34,6 +34,10 @@ Conflicts are found by comparing the inputs' texts, since `north-*.dat` matches 
 
 The 1,063 process tests of datasets were run as valid input, and 60 failed. Of those, two expected bug 507, and 52 used dates that are days or weeks apart, and now declare an interval or close the gap. Three made a second series with the same input and key, two had the partitions `d[1]` and `d1`, whose first does list the second's files, and one had unrelated files below a derived template.
 
+## Cost
+
+An idle sync of 365 partitions, 363 of them missed, first took 1.9 s against 0.04 s with release 2.0. Most of it was the parsing of dates in each comparison of two keys, which `is_date_key` now does by hand. It then took 0.09 s.
+
 ## Limits
 
 - Partitions cannot leave the log, so gaps that were recorded before `--expected-interval` was declared need one `--partition GLOB --allow-empty`.

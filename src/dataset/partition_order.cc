@@ -1,10 +1,10 @@
 #include "dataset/partition_order.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/civil_time.h>
 
 #include <algorithm>
-#include <string>
+#include <charconv>
+#include <chrono>
 
 namespace rangesort::dataset {
 namespace {
@@ -40,12 +40,21 @@ std::strong_ordering compare_by_value(std::string_view left, std::string_view ri
 }  // namespace
 
 bool is_date_key(std::string_view key) {
-  absl::CivilDay day;
-  return key.size() == kDateSize && absl::ParseCivilTime(std::string(key), &day) &&
-         absl::FormatCivilTime(day) == key;
+  // Each comparison of two keys calls this, and absl::ParseCivilTime takes a microsecond.
+  const auto parse_number = [&](size_t offset, size_t size) {
+    unsigned number = 0;
+    const char* const end = key.data() + offset + size;
+    return std::from_chars(key.data() + offset, end, number).ptr == end ? number : 0;
+  };
+  if (key.size() != kDateSize || key[4] != '-' || key[7] != '-') return false;
+  const auto year = static_cast<int>(parse_number(0, 4));
+  return year >= 1000 && (std::chrono::year(year) / std::chrono::month(parse_number(5, 2)) /
+                          std::chrono::day(parse_number(8, 2)))
+                             .ok();
 }
 
 std::strong_ordering compare_partition_keys(std::string_view left, std::string_view right) {
+  if (is_date_key(left) && is_date_key(right)) return left <=> right;
   const std::strong_ordering kind_order =
       is_date_key(left.substr(0, kDateSize)) <=> is_date_key(right.substr(0, kDateSize));
   if (std::is_neq(kind_order)) return kind_order;
