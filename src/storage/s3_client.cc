@@ -303,7 +303,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
         make_request_error(StatusCode::kUnavailable, describe_reply(response, settings_.region)));
   }
   StatusCode code = classify_reply(request, response);
-  if (code == StatusCode::kPermissionDenied &&
+  if (code == StatusCode::kPermissionDenied && !request.expects_denial &&
       credentials_->handle_refusal(credentials, error_code)) {
     code = StatusCode::kUnavailable;
   }

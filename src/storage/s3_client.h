@@ -41,6 +41,7 @@ struct S3Request {
   // For a read that a leader may need between two leases: it waits for the pacer, and then without
   // a hedge, for at most kMaxLeaseRequestDelay.
   bool may_precede_lease = false;
+  bool expects_denial = false;  // So a denial does not suggest that the credentials have changed.
   bool is_best_effort = false;  // One attempt, with a short timeout.
   // The store's refusal of the body's checksum is expected, and is kDataLoss without a retry.
   bool has_wrong_checksum = false;

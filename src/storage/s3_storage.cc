@@ -94,6 +94,22 @@ Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const st
   return keys;
 }
 
+S3Request make_listing_request(const KeyQuery& query) {
+  std::string url = query.url_prefix;
+  if (url.ends_with('/')) url.pop_back();
+  S3Request request{.http = {.method = "GET"},
+                    .url = url,
+                    .addresses_bucket = true,
+                    .query = {{"encoding-type", "url"},
+                              {"list-type", "2"},
+                              {"prefix", get_s3_key(query.url_prefix)}},
+                    .result_element = "ListBucketResult",
+                    .retries_html_page = !query.is_optional};
+  if (!query.is_recursive) request.query["delimiter"] = "/";
+  if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
+  return request;
+}
+
 }  // namespace
 
 S3Storage::S3Storage(std::unique_ptr<S3Client> client)
@@ -118,19 +134,9 @@ Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(File
 
 Status S3Storage::visit_keys(const KeyQuery& query, bool may_precede_lease,
                              const std::function<bool(FileInfo)>& visit_key) {
-  std::string url = query.url_prefix;
-  if (url.ends_with('/')) url.pop_back();
-  S3Request request{.http = {.method = "GET"},
-                    .url = url,
-                    .addresses_bucket = true,
-                    .query = {{"encoding-type", "url"},
-                              {"list-type", "2"},
-                              {"prefix", get_s3_key(query.url_prefix)}},
-                    .result_element = "ListBucketResult",
-                    .retries_html_page = !query.is_optional,
-                    .may_precede_lease = may_precede_lease};
-  if (!query.is_recursive) request.query["delimiter"] = "/";
-  if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
+  S3Request request = make_listing_request(query);
+  request.may_precede_lease = may_precede_lease;
+  const std::string url = request.url;
   while (true) {
     RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));
     RS_ASSIGN_OR_RETURN(std::vector<FileInfo> keys, parse_listed_keys(page, url));
@@ -216,12 +222,13 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
 
 Status S3Storage::check_not_hidden(const std::string& url) {
   if (!client_->is_minio()) return {};
-  bool is_listed = false;
-  const Status status = list_keys({.url_prefix = url, .is_optional = true}, [&](FileInfo key) {
-    is_listed = key.url == url;  // It precedes all other keys with this prefix.
-    return false;
-  });
-  if (!is_listed) return keep_outage(status);  // A policy may deny the listing.
+  S3Request request = make_listing_request({.url_prefix = url, .is_optional = true});
+  request.expects_denial = true;  // These credentials have just got the 404.
+  const Result<S3Response> page = client_->send_request(std::move(request));
+  if (!page.ok()) return keep_outage(page.status());
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> keys, parse_listed_keys(*page, url));
+  // It precedes all other keys with this prefix.
+  if (keys.empty() || keys.front().url != url) return {};
   const Status current = get_file_info(url).status();
   if (!absl::IsNotFound(current)) return keep_outage(current);
   return make_storage_error(StatusCode::kUnavailable, url,

@@ -216,7 +216,9 @@ def test_store_without_request_ids_reports_absent_files(cluster, output_url, pro
 
 
 def test_gateway_without_listings_serves_a_named_output(output_url, proxy, count_records):
-    rule = proxy.add_rule(r"^GET \S*list-type", itertools.repeat(send_gateway_404))
+    # The first rule has the listings that confirm the absence of a dataset's log.
+    proxy.add_rule(r"^GET \S*list-type\S*_dataset", itertools.repeat(send_gateway_404))
+    rule = proxy.add_rule(r"^GET (?!\S*_dataset)\S*list-type", itertools.repeat(send_gateway_404))
     assert count_records(output_url) == RECORD_COUNT
     assert rule.match_count == 1
 
