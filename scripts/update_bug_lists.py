@@ -20,8 +20,9 @@ CLASSES_BY_HEADING = {
     "Crashes, hangs and other broken promises": ("crash", "hang", "broken promise"),
 }
 CLASSES = tuple(name for names in CLASSES_BY_HEADING.values() for name in names)
+# The packages have the README but not the journal, so it has no links to it.
 KNOWN_ISSUES_INTRODUCTION = (
-    "These are the open bugs, by cause. Each number links to the bug's entry in the journal.")
+    "These are the open bugs, by cause. In the source, `journal/` has an entry for each number.")
 BUG_INDEX_INTRODUCTION = (
     "Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in release 2.0. "
     "The state `continued` means that a later entry, which the file names, has the remainder.")
@@ -62,8 +63,7 @@ def format_known_issues(entries: list[Entry]) -> str:
         for entry in open_entries:
             if entry.get_field("Class") in classes:
                 lines_by_cause.setdefault(entry.get_field("Cause"), []).append(
-                    f"- {entry.get_field('Known issue')} "
-                    f"([{entry.number}](journal/{entry.path.name}))")
+                    f"- {entry.get_field('Known issue')} (Bug {entry.number})")
         if lines_by_cause:
             paragraphs.append(f"### {heading}")
         for cause, lines in lines_by_cause.items():

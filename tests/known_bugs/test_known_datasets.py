@@ -90,9 +90,10 @@ def test_vacuum_deletes_old_checkpoints(cluster, storage):
     dataset = Dataset(cluster)
     dataset.deliver_file("night/a.dat")
     dataset.run_sync()
-    for _ in range(500):
+    for _ in range(1200):
         dataset.run_command("tag", "billed")
-    assert dataset.get_version() > 500
+    checkpoint_count = len(storage.list_files("sorted/_dataset/checkpoints"))
+    assert checkpoint_count >= 12
     dataset.run_command("vacuum", "--retention", "0s")
     with expect_bug():
-        assert len(storage.list_files("sorted/_dataset/checkpoints")) < 5
+        assert len(storage.list_files("sorted/_dataset/checkpoints")) < checkpoint_count

@@ -9,10 +9,11 @@ from harness import FIXED_OPTIONS, LOCAL_OPTIONS, make_records, run_check, run_p
 
 
 def check_behaviour():
-    upload_file("in.dat", make_records("scan", 400000))
-    run_program("sort", "--input", "in.dat", "--output", "out", "--ranges", 2, *FIXED_OPTIONS,
+    upload_file("in.dat", make_records("scan", 800000))
+    run_program("sort", "--input", "in.dat", "--output", "out", "--ranges", 1, *FIXED_OPTIONS,
                 *LOCAL_OPTIONS)
-    with subprocess.Popen([PROGRAM, "read", "out"], stdout=subprocess.PIPE,
+    # The reader cannot prefetch the whole file within its memory.
+    with subprocess.Popen([PROGRAM, "read", "out", "--memory", "32MiB"], stdout=subprocess.PIPE,
                           stderr=subprocess.PIPE) as reader:
         size_bytes = len(reader.stdout.read(100))
         if not IS_CONTROL:
