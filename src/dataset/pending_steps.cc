@@ -185,7 +185,7 @@ class StepBuilder {
                {format_withdrawal(entry_.related_partition(), entry_.related_url()), sync_command});
     }
     const bool may_repeat = is_live || !entry_.has_related_source();
-    add_step("add",
+    add_step(entry_.is_changed() && !is_live ? "replace" : "add",
              addition + (may_repeat ? ", although the dataset may then have some twice" : ""),
              added_count, count_removals(0), {sync_command});
   }

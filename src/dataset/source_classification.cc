@@ -79,7 +79,9 @@ Verdict classify_change(const FileFacts& facts, const SourceSet& copied_sources,
   pending.is_held =
       !facts.is_original || (!is_retracted && (previous.is_foreign || previous.holders.size() > 1 ||
                                                copied_sources.contains(&previous)));
-  if (is_verdict_binding(facts)) return repeat_entry(facts);
+  // The step for a recorded overlap would keep both contents, if the old one has got a copy since.
+  if (is_verdict_binding(facts) && (facts.is_acknowledged || !pending.is_held))
+    return repeat_entry(facts);
   const bool needs_no_retraction = facts.is_admitted && (pending.is_held || is_retracted);
   const bool is_replacement = options.replaces_changed_files && facts.is_approved;
   if (!needs_no_retraction && (!is_replacement || pending.is_held)) return pending;

@@ -166,7 +166,7 @@ def test_revert_to_content_that_a_step_has_withdrawn_waits_for_its_own_step(data
         dataset.run_sync(*options, expected_status=4)
         assert list_pending_files(dataset) == [(f"{FIRST}/a.dat", "overlapping")]
     dataset.check_records([parts["b"], corrected])
-    run_step(dataset, f"{FIRST}/a.dat", "add")
+    run_step(dataset, f"{FIRST}/a.dat", "replace")
     assert dataset.check_records([parts["b"], parts["a"]]) == ""
 
 

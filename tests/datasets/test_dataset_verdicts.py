@@ -134,6 +134,17 @@ def test_second_of_two_overlapping_corrections_has_a_step(dataset):
     assert dataset.check_records(new) == ""
 
 
+def test_overlapping_correction_waits_as_changed_once_its_old_content_has_a_copy(dataset, records):
+    other = dataset.deliver_file(f"{FIRST}/b.dat")
+    dataset.run_sync()
+    dataset.deliver_file(ORIGINAL, other[:300])
+    check_pending(dataset, (ORIGINAL, "overlapping"), options=REPLACE)
+    dataset.deliver_file(f"{FIRST}/copy.dat", records)
+    check_pending(dataset, (ORIGINAL, "changed"))
+    run_step(dataset, ORIGINAL, "replace")
+    assert dataset.check_records([other, other[:300]]) == ""
+
+
 def test_correction_of_a_file_whose_copy_is_archived_has_a_step(dataset, records):
     dataset.deliver_file(f"{SECOND}/copy.dat", records)
     dataset.run_sync()
