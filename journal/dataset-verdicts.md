@@ -30,5 +30,5 @@ The rules were first written from reading the code. These parts changed when the
 
 - One resend makes each later correction of that content a manual step, with a version between in which the night lacks the file and `--strict` fails.
 - Two files that swap their contents, and a rotated log, wait for one step each.
-- Late files, exact resends, archiving, compaction and vacuum need no operator.
+- Late files, exact resends, archiving, compaction and vacuum need no operator. In `bench/month.py --size 0.1 --files 10 --watch none`, all 96 commands exit with 0: 31 nights, 27 late files, 14 corrections, 17 resends and 7 withdrawals. That month corrects no file that was also resent.
 - The search for holders reads the source tables of the partitions that have a copy, but only while a file is changed or overlapping.
