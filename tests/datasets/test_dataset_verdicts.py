@@ -130,7 +130,7 @@ def test_second_of_two_overlapping_corrections_has_a_step(dataset):
     new = [dataset.deliver_file(path, np.vstack([shared, make_scans(50)])) for path in paths]
     for options in (REPLACE, ()):
         check_pending(dataset, (paths[1], "overlapping"), options=options)
-    run_step(dataset, paths[1], "add")
+    run_step(dataset, paths[1], "replace")
     assert dataset.check_records(new) == ""
 
 
