@@ -1,15 +1,27 @@
 # Bug 715: compressed JSON taken for description
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Refusal of valid input
-
-Known issue: Every `*.json.gz` or `*.json.zst` file is refused as a description of other files, or omitted under `--max-bad-files`.
-
 Found in release 2.0 by the model tester "public".
+
+## Symptom
+
+`a.json.gz` was refused as a description of other files, or omitted under `--max-bad-files`.
+
+## Cause
+
+The exemption for JSON Lines removed `.gz` instead of `.json.gz` before it tested the name.
+
+## Fix
+
+It removes both extensions.
+
+## Cost
+
+None.
 
 ## Tests
 
-- `tests/reproductions/public/bug_715_compressed_json_taken_for_description.py`
+The script.

@@ -133,6 +133,7 @@ Result<std::string> InputPaths::add_input(std::string_view option_name, std::str
   RS_ASSIGN_OR_RETURN(std::string url, resolve_input_url(option_name, text));
   RS_ASSIGN_OR_RETURN(const std::string typed_url, make_typed_url(option_name, text));
   if (split_path(typed_url) != split_path(url)) {
+    RS_RETURN_IF_ERROR(add_link_urls(typed_url));
     proto::InputOptions options;
     options.mutable_exclude_patterns()->Add(exclude_patterns_.begin(), exclude_patterns_.end());
     std::error_code error;
@@ -148,6 +149,17 @@ Result<std::string> InputPaths::add_input(std::string_view option_name, std::str
   }
   inputs_.push_back({typed_url, url});
   return url;
+}
+
+Status InputPaths::add_link_urls(const std::string& typed_url) {
+  if (is_s3_url(typed_url)) return {};
+  std::string url = typed_url;
+  do {
+    RS_ASSIGN_OR_RETURN(const std::vector<std::string> urls, storage::list_link_urls(url));
+    link_urls_.insert(urls.begin(), urls.end());
+    url = storage::get_parent_url(url);
+  } while (inspected_directory_urls_.insert(url).second);
+  return {};
 }
 
 Result<std::vector<std::string>> InputPaths::resolve_patterns(

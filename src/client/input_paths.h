@@ -2,6 +2,7 @@
 // listing, in which symbolic links are resolved up to each input URL.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,17 +29,23 @@ class InputPaths {
   Result<std::vector<std::string>> resolve_patterns(std::string_view option_name,
                                                     const std::vector<std::string>& texts) const;
 
+  // Returns the symbolic links on the way to the added inputs, with their parents resolved.
+  const std::set<std::string>& get_link_urls() const { return link_urls_; }
+
  private:
   struct Input {
     std::string typed_url;  // Absolute, with the symbolic links that the user typed.
     std::string url;
   };
 
+  Status add_link_urls(const std::string& typed_url);
   Status check_patterns_above_links() const;
   std::string resolve_pattern_links(const std::string& pattern) const;
 
   std::vector<std::string> exclude_patterns_;
   std::vector<Input> inputs_;
+  std::set<std::string> link_urls_;
+  std::set<std::string> inspected_directory_urls_;
 };
 
 }  // namespace rangesort::client

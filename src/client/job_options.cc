@@ -196,6 +196,7 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     }
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options, paths));
+  request.mutable_link_urls()->Add(paths.get_link_urls().begin(), paths.get_link_urls().end());
   request.set_stable(options.stable);
   request.set_compression(options.compression);
   request.set_range_count(options.range_count);

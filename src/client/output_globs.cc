@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "input/deleted_markers.h"
 #include "input/file_names.h"
 #include "input/url_expansion.h"
 #include "output/record_selection.h"
@@ -118,6 +119,8 @@ Result<std::vector<GlobMatch>> find_glob_matches(const std::string& glob) {
   RS_ASSIGN_OR_RETURN(const input::UrlExpansion expansion, expand_directories(glob));
   std::map<std::string, std::string> staging_urls;
   for (const std::string& url : expansion.directory_urls) staging_urls[url];
+  RS_ASSIGN_OR_RETURN(const auto marked_urls, input::find_hidden_outputs(glob, expansion));
+  for (const std::string& url : marked_urls) staging_urls[url];
   for (const proto::SkippedFile& file : expansion.skipped_files) {
     const auto name = input::parse_staging_name(storage::get_base_name(file.url()));
     if (!name) continue;

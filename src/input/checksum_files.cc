@@ -9,11 +9,14 @@
 #include <span>
 
 #include "base/parallel.h"
+#include "base/shell_quoting.h"
 #include "base/sizes.h"
 #include "input/checksum_format.h"
 #include "input/checksum_search.h"
 #include "input/file_names.h"
+#include "input/hadoop_checksums.h"
 #include "input/input_errors.h"
+#include "output/sources.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
@@ -24,24 +27,35 @@ using Hashes = std::set<std::string>;
 
 // Holds 1.4 million lines of SHA-256 with names of 120 bytes.
 constexpr uint64_t kMaxChecksumFileBytes = 256 * kMiB;
+// The work for an entry grows with the product of these two.
+constexpr size_t kMaxPathBytes = 4096;
+constexpr ptrdiff_t kMaxPathDepth = 128;
 
 size_t count_common_bytes(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
 
-// Returns those in the input and those beside it, by URL.
-Result<std::vector<storage::FileInfo>> find_checksum_files(const proto::InputOptions& options,
-                                                           InputSelection& selection,
-                                                           const ListingContext& context) {
-  RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> files,
-                      search_checksum_files(options, selection, context));
-  files.insert(files.end(), selection.checksum_files.begin(), selection.checksum_files.end());
+// Returns those in the input, beside it and above it, by URL.
+std::vector<storage::FileInfo> merge_checksum_files(const InputSelection& selection,
+                                                    const ChecksumSearchResult& search) {
+  std::vector<storage::FileInfo> files = selection.checksum_files;
+  files.insert(files.end(), search.files.begin(), search.files.end());
+  files.insert(files.end(), search.outer_files.begin(), search.outer_files.end());
   std::ranges::sort(files, {}, &storage::FileInfo::url);
   const auto has_same_url = [](const auto& left, const auto& right) {
     return left.url == right.url;
   };
   files.erase(std::unique(files.begin(), files.end(), has_same_url), files.end());
   return files;
+}
+
+Result<LinkTargets> read_link_targets(const proto::JobRequest& request) {
+  LinkTargets links;
+  for (const std::string& url : request.link_urls()) {
+    RS_ASSIGN_OR_RETURN(std::string target_url, storage::normalize_url(url));
+    if (target_url != url) links.emplace(url, std::move(target_url));
+  }
+  return links;
 }
 
 Status make_invalid_file_error(const storage::FileInfo& file, std::string_view cause) {
@@ -69,6 +83,14 @@ ChecksumList read_checksum_file(const storage::FileInfo& file) {
   if (!has_subject && std::erase_if(list.entries, lacks_path) > 0) {
     list.error.Update(absl::InvalidArgumentError("a hash has no file name, or an abbreviated one"));
   }
+  const auto is_too_long = [](const ChecksumEntry& entry) {
+    return entry.path.size() > kMaxPathBytes || std::ranges::count(entry.path, '/') > kMaxPathDepth;
+  };
+  if (std::erase_if(list.entries, is_too_long) > 0) {
+    list.error.Update(make_error(StatusCode::kInvalidArgument,
+                                 "a path exceeds max_bytes={} or max_depth={}", kMaxPathBytes,
+                                 kMaxPathDepth));
+  }
   if (!list.error.ok()) list.error = make_invalid_file_error(file, get_message(list.error));
   return list;
 }
@@ -83,7 +105,8 @@ std::string resolve_path(std::string directory_url, const std::string& path) {
     if (name == "..") {
       directory_url = storage::get_parent_url(directory_url);
     } else if (name != ".") {
-      directory_url = storage::join_url(directory_url, {name.data(), name.size()});
+      directory_url.append(directory_url.ends_with('/') ? "" : "/")
+          .append(name.data(), name.size());
     }
   }
   return directory_url;
@@ -98,8 +121,12 @@ std::string get_subject_url(const std::string& checksum_url) {
 
 class ChecksumMatcher {
  public:
-  ChecksumMatcher(const proto::JobRequest& request, InputSelection& selection)
-      : selection_(selection), input_matcher_(request) {
+  ChecksumMatcher(const proto::JobRequest& request, const LinkTargets& links,
+                  InputSelection& selection, std::stop_token stop_token)
+      : selection_(selection),
+        links_(links),
+        input_matcher_(request, selection.literal_urls),
+        stop_token_(std::move(stop_token)) {
     for (size_t index = 0; index < selection.files.size(); ++index) {
       indexes_.emplace(selection.files[index].url(), index);
     }
@@ -109,23 +136,39 @@ class ChecksumMatcher {
   // Returns whether an entry names an input file, or else an outage, or why `file` is invalid.
   Result<bool> add_entries(const storage::FileInfo& file, std::vector<ChecksumEntry> entries) {
     const std::string directory_url = storage::get_parent_url(file.url);
-    const auto first_relative =
-        std::stable_partition(entries.begin(), entries.end(),
-                              [](const auto& entry) { return is_absolute_path(entry.path); });
-    remove_producer_directory(directory_url, {entries.begin(), first_relative});
-    remove_producer_directory(directory_url, {first_relative, entries.end()});
+    const std::span<ChecksumEntry> relative_entries = make_paths_relative(directory_url, entries);
+    remove_producer_directory(directory_url, relative_entries);
     bool is_applied = false;
     std::string url;
     for (const ChecksumEntry& entry : entries) {
-      url = resolve_path(directory_url, entry.path);
+      if (stop_token_.stop_requested()) return absl::CancelledError("the client has left");
+      url = resolve_entry(directory_url, entry.path);
       if (entries.size() == 1 && !is_listed(url)) url = find_subject(file.url, entry, url);
-      if (!indexes_.contains(url) && !is_expected(directory_url, url)) continue;
-      auto& [hashes, first_checksum_url] = expectations_[url];
-      hashes.insert(entry.hash);
-      if (first_checksum_url.empty()) first_checksum_url = file.url;
-      is_applied = true;
+      is_applied |= try_add_hash(file, url, entry.hash);
     }
     if (!is_applied) RS_RETURN_IF_ERROR(check_unapplied_file(file, url));
+    return is_applied;
+  }
+
+  // As add_entries, for a file above the input. It may well be meant for other files, so only the
+  // paths count that lead to the input from its own directory, or from the one that it is named
+  // for.
+  Result<bool> add_outer_entries(const storage::FileInfo& file,
+                                 std::vector<ChecksumEntry> entries) {
+    const std::string directory_url = storage::get_parent_url(file.url);
+    const std::string subject_url = get_subject_url(file.url);
+    std::erase_if(entries, [](const ChecksumEntry& entry) { return entry.path.empty(); });
+    make_paths_relative(directory_url, entries);
+    const bool is_relative_to_subject = !subject_url.ends_with('/') &&
+                                        !lists_input(directory_url, entries, 0) &&
+                                        lists_input(subject_url, entries, 0);
+    bool is_applied = false;
+    for (const ChecksumEntry& entry : entries) {
+      if (stop_token_.stop_requested()) return absl::CancelledError("the client has left");
+      is_applied |= try_add_hash(
+          file, resolve_entry(is_relative_to_subject ? subject_url : directory_url, entry.path),
+          entry.hash);
+    }
     return is_applied;
   }
 
@@ -136,8 +179,8 @@ class ChecksumMatcher {
   }
 
   // Call it last.
-  Status update_selection(const std::stop_token& stop_token) {
-    RS_RETURN_IF_ERROR(open_unlisted_files(stop_token));
+  Status update_selection() {
+    RS_RETURN_IF_ERROR(open_unlisted_files());
     insert_added_files();
     for (proto::InputFile& file : selection_.files) {
       const auto expectation = expectations_.find(file.url());
@@ -155,6 +198,49 @@ class ChecksumMatcher {
 
   bool is_listed(const std::string& url) const {
     return indexes_.contains(url) || skipped_urls_.contains(url);
+  }
+
+  bool try_add_hash(const storage::FileInfo& file, const std::string& url,
+                    const std::string& hash) {
+    if (!indexes_.contains(url) && !is_expected(storage::get_parent_url(file.url), url)) {
+      return false;
+    }
+    auto& [hashes, first_checksum_url] = expectations_[url];
+    hashes.insert(hash);
+    if (first_checksum_url.empty()) first_checksum_url = file.url;
+    return true;
+  }
+
+  // Returns the URL that the listing has or would have for `path`.
+  std::string resolve_entry(const std::string& directory_url, const std::string& path) const {
+    std::string url = resolve_path(directory_url, path);
+    // A target has no links, so each step leaves less of `path`.
+    for (size_t end = 0; !links_.empty() && end < url.size() && !is_listed(url);) {
+      end = std::min(url.find('/', end + 1), url.size());
+      const auto link = links_.find(std::string_view(url).substr(0, end));
+      if (link == links_.end() || input_matcher_.is_selected(url)) continue;
+      url = resolve_path(link->second, url.substr(end));
+      end = link->second.size();
+    }
+    return url;
+  }
+
+  bool lists_input(const std::string& directory_url, std::span<const ChecksumEntry> entries,
+                   size_t skipped_bytes) const {
+    return std::ranges::any_of(entries, [&](const ChecksumEntry& entry) {
+      return stop_token_.stop_requested() ||
+             indexes_.contains(resolve_entry(directory_url, entry.path.substr(skipped_bytes)));
+    });
+  }
+
+  // Returns the entries that were relative already.
+  std::span<ChecksumEntry> make_paths_relative(const std::string& directory_url,
+                                               std::vector<ChecksumEntry>& entries) const {
+    const auto first_relative =
+        std::stable_partition(entries.begin(), entries.end(),
+                              [](const auto& entry) { return is_absolute_path(entry.path); });
+    remove_producer_directory(directory_url, {entries.begin(), first_relative});
+    return {first_relative, entries.end()};
   }
 
   // A checksum file that is named for input files, but lists none, must be meant for other files
@@ -187,9 +273,7 @@ class ChecksumMatcher {
     size_t removed_bytes = is_absolute_path(common) ? common.size() : 0;
     for (size_t size = 0; size <= common.size(); ++size) {
       if (size > 0 && common[size - 1] != '/') continue;
-      if (std::ranges::any_of(entries, [&](const ChecksumEntry& entry) {
-            return indexes_.contains(resolve_path(directory_url, entry.path.substr(size)));
-          })) {
+      if (lists_input(directory_url, entries, size)) {
         removed_bytes = size;
         break;
       }
@@ -202,9 +286,9 @@ class ChecksumMatcher {
   std::string find_subject(const std::string& checksum_url, const ChecksumEntry& entry,
                            const std::string& named_url) const {
     std::string url = get_subject_url(checksum_url);
-    if (is_listed(url) || storage::get_base_name(named_url) == url.substr(url.rfind('/') + 1)) {
-      return url;
-    }
+    const std::string name = url.substr(url.rfind('/') + 1);
+    const std::string resolved_url = resolve_entry(storage::get_parent_url(checksum_url), name);
+    if (is_listed(resolved_url) || storage::get_base_name(named_url) == name) return resolved_url;
     if (!entry.path.empty()) return named_url;
     const auto first = indexes_.lower_bound(url + '.');
     const auto end = indexes_.lower_bound(url + '/');
@@ -226,9 +310,9 @@ class ChecksumMatcher {
   }
 
   // A cache of a mount, or an object with the name of a prefix, can hide a file from a listing.
-  Status open_unlisted_files(const std::stop_token& stop_token) {
+  Status open_unlisted_files() {
     std::vector<const std::string*> urls;
-    ListingBudget budget(stop_token);
+    ListingBudget budget(stop_token_);
     for (const auto& [url, expectation] : expectations_) {
       if (indexes_.contains(url)) continue;
       RS_RETURN_IF_ERROR(budget.add_entry(url));
@@ -297,7 +381,9 @@ class ChecksumMatcher {
   }
 
   InputSelection& selection_;
+  const LinkTargets& links_;
   const InputMatcher input_matcher_;
+  const std::stop_token stop_token_;
   std::map<std::string_view, size_t> indexes_;  // In selection_.files, by URL.
   absl::flat_hash_set<std::string_view> skipped_urls_;
   std::map<std::string, Expectation> expectations_;  // By URL.
@@ -314,17 +400,18 @@ std::span<const storage::FileInfo> take_batch(std::span<const storage::FileInfo>
   return std::exchange(files, files.subspan(count)).first(count);
 }
 
-}  // namespace
-
-Status apply_checksum_files(const proto::JobRequest& request, InputSelection& selection,
-                            const ListingContext& context) {
-  const std::stop_token& stop_token = context.stop_token;
-  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
-                      find_checksum_files(request.input_options(), selection, context));
+Status apply_lists(const proto::JobRequest& request, const LinkTargets& links,
+                   const ChecksumSearchResult& search, InputSelection& selection,
+                   const std::stop_token& stop_token) {
+  const std::vector<storage::FileInfo> files = merge_checksum_files(selection, search);
   if (files.empty()) return {};
   absl::flat_hash_set<std::string_view> selected_urls;
   for (const storage::FileInfo& file : selection.checksum_files) selected_urls.insert(file.url);
-  ChecksumMatcher matcher(request, selection);
+  absl::flat_hash_set<std::string_view> outer_urls;
+  for (const storage::FileInfo& file : search.outer_files) {
+    if (!selected_urls.contains(file.url)) outer_urls.insert(file.url);
+  }
+  ChecksumMatcher matcher(request, links, selection, stop_token);
   std::vector<const std::string*> reported_urls;
   for (std::span unread_files = files; !unread_files.empty();) {
     const std::span batch = take_batch(unread_files);
@@ -338,7 +425,12 @@ Status apply_checksum_files(const proto::JobRequest& request, InputSelection& se
     for (size_t index = 0; index < batch.size(); ++index) {
       const storage::FileInfo& file = batch[index];
       auto& [entries, error] = lists[index];
-      const Result<bool> is_applied = matcher.add_entries(file, std::move(entries));
+      const bool is_outer = outer_urls.contains(file.url);
+      const bool is_read = file.size_bytes <= kMaxChecksumFileBytes && is_malformed_input(error);
+      const Result<bool> is_applied = is_outer ? matcher.add_outer_entries(file, std::move(entries))
+                                               : matcher.add_entries(file, std::move(entries));
+      if (absl::IsCancelled(is_applied.status())) return is_applied.status();
+      if (is_outer && is_read && !*is_applied) continue;
       error.Update(is_applied.status());
       RS_RETURN_IF_ERROR(keep_outage(error));
       if (!error.ok()) {
@@ -348,10 +440,51 @@ Status apply_checksum_files(const proto::JobRequest& request, InputSelection& se
       }
     }
   }
-  RS_RETURN_IF_ERROR(matcher.update_selection(stop_token));
+  RS_RETURN_IF_ERROR(matcher.update_selection());
   for (const std::string* url : reported_urls) {
     selection.add_skipped_file(*url, proto::SkippedFile::CHECKSUMS);
   }
+  return {};
+}
+
+// Any checksum file may be in a directory that cannot be listed.
+void refuse_unsearched_files(const proto::InputOptions& options, const LinkTargets& links,
+                             std::map<std::string, Status> denials, InputSelection& selection) {
+  std::erase_if(denials, [&](const auto& denial) { return is_included(options, denial.first); });
+  std::multimap<std::string_view, std::string_view> links_by_target;
+  for (const auto& [url, target_url] : links) links_by_target.emplace(target_url, url);
+  const auto refuse_denied_ancestors = [&](std::string_view url, const proto::InputFile& file) {
+    for (size_t end = url.find('/'); end < url.size(); end = url.find('/', end + 1)) {
+      const auto denial = denials.extract(std::string(url.substr(0, std::max<size_t>(end, 1))));
+      if (!denial) continue;
+      selection.refusals.add_refusal(
+          file.url(),
+          "directory={} cannot be searched for checksum files: {}; permit its listing, or add the "
+          "checksum file to --input, or if there is none, pass --include {}",
+          denial.key(), get_message(denial.mapped()), quote_argument(escape_glob(denial.key())));
+    }
+  };
+  for (const proto::InputFile& file : selection.files) {
+    if (denials.empty()) return;
+    if (!file.expected_hashes().empty() || output::get_range_output_url(file.url())) continue;
+    refuse_denied_ancestors(file.url(), file);
+    for (auto [link, end] = links_by_target.equal_range(file.url()); link != end; ++link) {
+      refuse_denied_ancestors(link->second, file);
+    }
+  }
+}
+
+}  // namespace
+
+Status apply_checksum_files(const proto::JobRequest& request, InputSelection& selection,
+                            const ListingContext& context) {
+  RS_ASSIGN_OR_RETURN(const LinkTargets links, read_link_targets(request));
+  RS_ASSIGN_OR_RETURN(ChecksumSearchResult search,
+                      search_checksum_files(request, links, selection, context));
+  RS_RETURN_IF_ERROR(apply_lists(request, links, search, selection, context.stop_token));
+  RS_RETURN_IF_ERROR(apply_hadoop_checksums(request.input_options(), std::move(search.hadoop_urls),
+                                            selection, context.stop_token));
+  refuse_unsearched_files(request.input_options(), links, std::move(search.denials), selection);
   return {};
 }
 

@@ -1,4 +1,4 @@
-// Finds the checksum files beside named files, and in the directories that a glob passes.
+// Finds the checksum files beside named files, in the directories that a glob passes, and above.
 #pragma once
 
 #include <map>
@@ -22,10 +22,25 @@ struct ChecksumSearchCache {
   std::map<std::string, std::vector<FoundChecksumFile>> files_by_url;
 };
 
-// Returns the checksum files in `selection.searched_directories`, except for NAME.md5 of a NAME
-// beside it that the input cannot select. The result may repeat `selection.checksum_files`.
-Result<std::vector<storage::FileInfo>> search_checksum_files(const proto::InputOptions& options,
-                                                             const InputSelection& selection,
-                                                             const ListingContext& context);
+// The target of each symbolic link in JobRequest.link_urls, by its URL.
+using LinkTargets = std::map<std::string, std::string, std::less<>>;
+
+struct ChecksumSearchResult {
+  // Without NAME.md5 of a NAME beside it that the input cannot select.
+  std::vector<storage::FileInfo> files;
+  // Those above the input that are named for their directory, or for the one that leads to it.
+  std::vector<storage::FileInfo> outer_files;
+  std::vector<std::string> hadoop_urls;  // See hadoop_checksums.h.
+  // By URL, the directories of `files` that may not be listed.
+  std::map<std::string, Status> denials;
+};
+
+// Searches `selection.searched_directories`, the directories of the links, and those above them and
+// the input. A checksum file without readable attributes is added to the omissions. The result may
+// repeat `selection.checksum_files`.
+Result<ChecksumSearchResult> search_checksum_files(const proto::JobRequest& request,
+                                                   const LinkTargets& links,
+                                                   InputSelection& selection,
+                                                   const ListingContext& context);
 
 }  // namespace rangesort::input

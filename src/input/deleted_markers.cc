@@ -72,8 +72,7 @@ Result<std::set<std::string>> find_deleted_markers(const proto::InputOptions& op
 
 Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& expansion) {
   const auto has_extension = [](const proto::InputFile& file) {
-    return classify_file(file) == NameKind::kData && file.sorted_output_url().empty() &&
-           !get_extension(file.url()).empty();
+    return classify_file(file) == NameKind::kData && !get_extension(file.url()).empty();
   };
   if (std::ranges::none_of(expansion.files, has_extension)) return {};
   RS_ASSIGN_OR_RETURN(const auto urls, find_deleted_markers(options, expansion.listed_prefixes));
@@ -85,6 +84,31 @@ Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& 
         "skip it with --exclude");
   }
   return {};
+}
+
+Result<std::vector<std::string>> find_hidden_outputs(const std::string& glob,
+                                                     const UrlExpansion& expansion) {
+  RS_ASSIGN_OR_RETURN(std::set<std::string> marker_urls,
+                      find_deleted_markers({}, expansion.listed_prefixes));
+  for (const storage::FileInfo& file : expansion.possible_prefixes) marker_urls.insert(file.url);
+  std::vector<std::string> urls;
+  for (const std::string& marker_url : marker_urls) {
+    size_t offset = 0;
+    for (auto count = std::ranges::count(marker_url, '/'); count >= 0; --count) {
+      offset = std::min(glob.find('/', offset), glob.size()) + 1;
+    }
+    const std::string rest = glob.substr(offset - 1);
+    if (!is_glob(rest)) urls.push_back(marker_url + rest);
+  }
+  RS_RETURN_IF_ERROR(run_in_parallel(urls.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    Status status =
+        storage::pin_file(storage::join_url(urls[index], output::kManifestName)).status();
+    if (!absl::IsNotFound(status)) return status;
+    urls[index].clear();
+    return Status();
+  }));
+  std::erase(urls, "");
+  return urls;
 }
 
 }  // namespace rangesort::input

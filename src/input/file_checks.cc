@@ -154,7 +154,7 @@ void check_description_files(const proto::JobRequest& request, InputSelection& s
       });
   const auto has_description_name = [&](const std::string& url) {
     std::string name = storage::get_base_name(url);
-    if (may_read_json && is_json(name)) name.resize(name.rfind('.'));
+    if (may_read_json && is_json(name)) name.resize(remove_compression_extension(name).rfind('.'));
     return is_description_name(name);
   };
   // Only for the URLs that another extends, to keep a large listing small.

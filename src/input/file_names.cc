@@ -316,14 +316,31 @@ Status apply_manifest_exclusion(const proto::InputOptions& options, std::string_
                          get_message(error), output::kManifestName);
 }
 
-InputMatcher::InputMatcher(const proto::JobRequest& request)
+InputMatcher::InputMatcher(const proto::JobRequest& request,
+                           std::span<const std::string> literal_urls)
     : options_(request.input_options()),
+      literal_urls_(literal_urls.begin(), literal_urls.end()),
       urls_(request.input_urls().begin(), request.input_urls().end()) {
   for (const std::string& url : request.input_urls()) {
     if (!is_glob(url)) continue;
     const size_t slash = url.rfind('/', url.find_first_of(kGlobCharacters));
     globs_[std::string_view(url).substr(0, slash)].push_back(&url);
   }
+}
+
+// A component of `glob` that is the name of an existing entry matches no other name beside it.
+bool InputMatcher::is_replaced_by_literal(std::string_view glob, std::string_view url) const {
+  if (literal_urls_.empty()) return false;
+  const std::vector<std::string> patterns = absl::StrSplit(std::string(glob), '/');
+  const std::vector<std::string> names = absl::StrSplit(std::string(url), '/');
+  std::string prefix;
+  for (size_t index = 0; index < std::min(patterns.size(), names.size()); ++index) {
+    if (names[index] != patterns[index] && literal_urls_.contains(prefix + patterns[index])) {
+      return true;
+    }
+    prefix += names[index] + '/';
+  }
+  return false;
 }
 
 bool InputMatcher::is_selected(const std::string& url) const {
@@ -339,7 +356,8 @@ bool InputMatcher::is_selected(const std::string& url) const {
     return urls_.contains(directory_url) && !is_glob(directory_url) && is_walked(directory_url);
   };
   const auto is_glob_walked = [&](const std::string* glob) {
-    return *glob != url && is_matched_by_glob(*glob, url) && is_walked(*glob);
+    return *glob != url && is_matched_by_glob(*glob, url) && is_walked(*glob) &&
+           !is_replaced_by_literal(*glob, url);
   };
   for (size_t slash = url.find('/'); slash != std::string::npos; slash = url.find('/', slash + 1)) {
     const std::string_view parent_url(url.data(), slash);

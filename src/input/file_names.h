@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -99,7 +100,9 @@ Status apply_manifest_exclusion(const proto::InputOptions& options, std::string_
 // Indexes the input URLs of a request, which must outlive it. An --input-list may have a million.
 class InputMatcher {
  public:
-  explicit InputMatcher(const proto::JobRequest& request);
+  // `literal_urls` is as in UrlExpansion, and must outlive it too.
+  explicit InputMatcher(const proto::JobRequest& request,
+                        std::span<const std::string> literal_urls = {});
 
   // Returns whether a file at `url` would be in the input.
   bool is_selected(const std::string& url) const;
@@ -107,7 +110,10 @@ class InputMatcher {
   const proto::InputOptions& get_options() const { return options_; }
 
  private:
+  bool is_replaced_by_literal(std::string_view glob, std::string_view url) const;
+
   const proto::InputOptions& options_;
+  absl::flat_hash_set<std::string_view> literal_urls_;
   absl::flat_hash_set<std::string_view> urls_;
   // The globs by the directory above their first pattern, without a final slash.
   absl::flat_hash_map<std::string_view, std::vector<const std::string*>> globs_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/hadoop_checksums.h"
 #include "proto/job.pb.h"
 
 struct evp_md_ctx_st;
@@ -31,6 +32,7 @@ class HashChecker {
 
   const proto::InputFile& file_;
   std::vector<Context> contexts_;  // By expected hash. Null if OpenSSL lacks the algorithm.
+  std::unique_ptr<HadoopHasher> hadoop_hasher_;  // Only for a hash of that kind.
   uint64_t offset_bytes_ = 0;
 };
 

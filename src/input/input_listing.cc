@@ -317,8 +317,13 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 
 Result<InputChanges> find_input_changes(const proto::JobRecord& job, const FileFilter& filter_files,
                                         const ExpansionResolver& resolve_expansions) {
+  const storage::ListingCacheGuard cache_guard(
+      [&](const std::string& path) { return is_included(job.request().input_options(), path); },
+      {});
+  RS_RETURN_IF_ERROR(convert_to_refusal(cache_guard.wait_for_urls(job.request())));
   RS_ASSIGN_OR_RETURN(InputSelection selection,
                       select_inputs(job.request(), {.job = &job,
+                                                    .cache_guard = &cache_guard,
                                                     .filter_files = filter_files,
                                                     .resolve_expansions = resolve_expansions}));
   RS_RETURN_IF_ERROR(check_omissions_are_late(job, selection));

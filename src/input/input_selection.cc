@@ -180,6 +180,7 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
     append_elements(std::move(expansion.skipped_files), selection.skipped_files);
     append_elements(std::move(expansion.unfinished_output_urls), selection.unfinished_output_urls);
     append_elements(std::move(expansion.searched_directories), selection.searched_directories);
+    append_elements(std::move(expansion.literal_urls), selection.literal_urls);
     append_elements(std::move(expansion.checksum_files), selection.checksum_files);
     selection.bad_files.merge(expansion.bad_files);
     selection.omissions.add_list(expansion.omissions);

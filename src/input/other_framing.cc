@@ -32,6 +32,11 @@ constexpr double kMinPeakRatio = 2;
 constexpr size_t kScreenedBytes = 1024;
 constexpr double kMinScreenedHeight = 0.25;
 constexpr double kScreenedHeightFraction = 0.75;
+// Shorter parts that are alike are the elements of an array.
+constexpr size_t kMinDivisorBytes = 10;
+// Parts are alike if no column matches worse between them by the first, and differ from the second.
+constexpr double kMaxAlikeLoss = 0.25;
+constexpr double kMinDifferentLoss = 0.5;
 
 // Both count the equal bytes among the first `count`, a multiple of kLaneCount.
 RS_AVX2 size_t count_matches_with_avx2(const char* left, const char* right, size_t count) {
@@ -161,6 +166,55 @@ size_t find_period(std::string_view sample, size_t distance, double height, size
   return distance;
 }
 
+// Returns the most by which a column matches worse with the one `part_bytes` later than with
+// itself, each in other records. Stops at `max_loss`.
+double compute_column_loss(std::string_view sample, size_t record_size, size_t part_bytes,
+                           double max_loss) {
+  const auto record_count = static_cast<double>(sample.size() / record_size);
+  double loss = 0;
+  for (size_t column = 0; column < record_size && loss < max_loss; ++column) {
+    const size_t other_column = (column + part_bytes) % record_size;
+    std::array<int32_t, 256> counts{};
+    std::array<int32_t, 256> other_counts{};
+    int64_t pair_difference = 0;
+    for (size_t start = 0; start < sample.size(); start += record_size) {
+      const auto byte = static_cast<uint8_t>(sample[start + column]);
+      const auto other_byte = static_cast<uint8_t>(sample[start + other_column]);
+      pair_difference += 2 * counts[byte] - other_counts[byte] - counts[other_byte];
+      ++counts[byte];
+      ++other_counts[other_byte];
+    }
+    loss = std::max(loss, static_cast<double>(pair_difference) / record_count / (record_count - 1));
+  }
+  return loss;
+}
+
+// Returns whether most records have equal parts, as those that repeat one value do.
+bool has_repeated_parts(std::string_view sample, size_t record_size, size_t part_bytes) {
+  size_t count = 0;
+  for (size_t start = 0; start < sample.size(); start += record_size) {
+    count += sample.substr(start, part_bytes) == sample.substr(start + part_bytes, part_bytes);
+  }
+  return 2 * count * record_size > sample.size();
+}
+
+// Returns the smallest divisor of `record_size` that cuts the records into parts of one layout, if
+// all smaller ones clearly do not. Random bytes and arrays of numbers have alike parts of a few
+// bytes.
+std::optional<size_t> find_shorter_records(std::string_view sample, size_t record_size) {
+  for (size_t part_bytes = 1; 2 * part_bytes <= record_size; ++part_bytes) {
+    if (record_size % part_bytes != 0) continue;
+    const double loss = compute_column_loss(sample, record_size, part_bytes, kMinDifferentLoss);
+    if (loss >= kMinDifferentLoss) continue;
+    if (loss > kMaxAlikeLoss || part_bytes < kMinDivisorBytes ||
+        has_repeated_parts(sample, record_size, part_bytes)) {
+      break;
+    }
+    return part_bytes;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<OtherFraming> find_other_framing(std::string_view head, uint32_t record_size) {
@@ -177,7 +231,10 @@ std::optional<OtherFraming> find_other_framing(std::string_view head, uint32_t r
   const size_t distance_count = std::min(kMaxPeriodBytes, sample.size() / 4) + 1;
   const size_t count = std::min(kMaxComparedBytes, sample.size() - record_size - distance_count);
   const double deviation = std::sqrt(base_rate * (1 - base_rate) / static_cast<double>(count));
-  const double min_gain = std::max(kMinPeakRate, kMinDeviationCount * deviation);
+  // A count of few matches has a longer tail than a normal distribution (Cornish and Fisher).
+  const double skew_rate =
+      (kMinDeviationCount * kMinDeviationCount - 1) / 6 / static_cast<double>(count);
+  const double min_gain = std::max(kMinPeakRate, kMinDeviationCount * deviation + skew_rate);
   const double min_height = std::max(min_gain, kMinPeakRatio * (record_rate - base_rate));
   const auto may_have_peak = [&] {
     if (min_height < kMinScreenedHeight || count <= kScreenedBytes) return true;
@@ -195,7 +252,10 @@ std::optional<OtherFraming> find_other_framing(std::string_view head, uint32_t r
 
   const std::vector<std::string_view> lines = split_lines(sample, record_size);
   const bool has_lines = compute_column_rate(lines) >= std::max(record_rate, base_rate) + min_gain;
-  if (!has_period && !has_lines) return std::nullopt;
+  if (!has_period && !has_lines) {
+    const std::optional<size_t> part_bytes = find_shorter_records(sample, record_size);
+    return part_bytes ? std::optional(OtherFraming{*part_bytes}) : std::nullopt;
+  }
   return OtherFraming{has_period ? find_period(sample, distance, height, count, record_size) : 0,
                       has_lines};
 }

@@ -15,8 +15,9 @@ struct OtherFraming {
 };
 
 // Compares `head`, the start of a file, with itself. Returns a framing under which its bytes match
-// far better than in the columns of its records. Returns nothing for bytes without structure, such
-// as random ones, and for a period that is a divisor or a multiple of `record_size`.
+// far better than in the columns of its records. A divisor of `record_size` counts if it matches
+// as well in every column. Returns nothing for bytes without structure, such as random ones, and
+// for a period that is a multiple of `record_size`.
 std::optional<OtherFraming> find_other_framing(std::string_view head, uint32_t record_size);
 
 }  // namespace rangesort::input

@@ -60,6 +60,25 @@ TEST(OtherFramingTest, FindsAHighPeakAfterAnUnstructuredHeader) {
   EXPECT_EQ(find_other_framing(head, 100).value_or(OtherFraming()).period_bytes, 220);
 }
 
+TEST(OtherFramingTest, NamesADivisorWhoseRecordsHaveOneLayout) {
+  for (const uint32_t period_bytes : {10, 20, 25, 50}) {
+    for (const size_t constant_bytes : {1U, period_bytes / 2}) {
+      const std::string head = join_records(make_records(period_bytes, constant_bytes));
+      EXPECT_EQ(find_other_framing(head, 100).value_or(OtherFraming()).period_bytes, period_bytes);
+    }
+  }
+}
+
+TEST(OtherFramingTest, AcceptsRecordsWhosePartsAreOnlySimilar) {
+  EXPECT_FALSE(find_other_framing(join_records(make_records(4, 2)), 100)) << "an array";
+  std::vector<std::string> halves = make_records(50, 20);
+  for (size_t index = 0; index + 1 < halves.size(); index += 2) halves[index + 1] = halves[index];
+  EXPECT_FALSE(find_other_framing(join_records(halves), 100)) << "a repeated value";
+  halves = make_records(50, 20);
+  for (size_t index = 0; index < halves.size(); index += 2) halves[index][0] = '#';
+  EXPECT_FALSE(find_other_framing(join_records(halves), 100)) << "one column differs";
+}
+
 TEST(OtherFramingTest, NamesThePeriodOfAnyConstantByte) {
   for (const uint32_t period_bytes : {24, 96, 99, 101, 108}) {
     const std::string head = join_records(make_records(period_bytes, 1));

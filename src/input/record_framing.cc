@@ -22,6 +22,7 @@ namespace {
 constexpr uint64_t kTargetBlockBytes = 64 * kKiB;
 constexpr uint64_t kMinBlockRecordCount = 4;
 constexpr uint64_t kPageBytes = 4 * kKiB;
+constexpr uint64_t kMinFinalZeroBytes = 32;  // Fewer may be numbers.
 
 Status make_framing_error(const proto::InputFile& file, uint64_t offset_bytes,
                           std::string_view message) {
@@ -55,21 +56,73 @@ Result<uint64_t> find_unpadded_size(const proto::InputFile& file, uint32_t recor
   return proto::get_stored_bytes(file) - padding_bytes;
 }
 
-// Where holes are hidden, only the zeros at its end show a file that has its size before its
-// content.
-Status check_final_zeros(const proto::InputFile& file, uint32_t record_size) {
-  if (!storage::may_hide_holes(file.url())) return absl::OkStatus();
-  const uint64_t stored_bytes = proto::get_stored_bytes(file);
-  std::vector<std::byte> tail(std::min(stored_bytes, std::max<uint64_t>(kPageBytes, record_size)));
-  RS_RETURN_IF_ERROR(storage::read_stored_range(file, stored_bytes - tail.size(), tail));
-  if (std::ranges::any_of(tail, [](std::byte value) { return value != std::byte{0}; }))
-    return absl::OkStatus();
+bool is_zeros(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
+
+std::string_view get_suffix(std::string_view bytes, size_t max_bytes) {
+  return bytes.substr(bytes.size() - std::min(bytes.size(), max_bytes));
+}
+
+Status make_zeros_error(const proto::InputFile& file, uint64_t file_offset,
+                        std::string_view cause) {
   return make_malformed_error(
-      file,
-      fmt::format("its last size_bytes={} are zeros, so it may be preallocated, which its file "
-                  "system does not show; finish its upload, skip it with --exclude, or accept "
-                  "its zeros with --include or a checksum file",
-                  tail.size()));
+      file, fmt::format("offset_bytes={}: {}, so it may be preallocated and unwritten; finish its "
+                        "upload, skip it with --exclude, or accept its zeros with --include or a "
+                        "checksum file",
+                        file_offset, cause));
+}
+
+// Where holes are hidden, each page of zeros may be one. It counts if it starts in `records`, which
+// are at `file_offset`, and is no padding: the zeros reach through a whole record, or are the last
+// page and start before `unpadded_bytes`.
+Status check_zero_pages(const proto::InputFile& file, uint32_t record_size, uint64_t file_offset,
+                        std::string_view records, uint64_t unpadded_bytes) {
+  const uint64_t stored_bytes = proto::get_stored_bytes(file);
+  for (uint64_t index = -file_offset % kPageBytes; index < records.size(); index += kPageBytes) {
+    const uint64_t page_offset = file_offset + index;
+    if (page_offset >= unpadded_bytes || !is_zeros(records.substr(index, kPageBytes))) continue;
+    const uint64_t start = index - index % record_size;
+    const uint64_t record_end =
+        start + (is_zeros(records.substr(start, record_size)) ? 1 : 2) * uint64_t{record_size};
+    const uint64_t end =
+        std::min(stored_bytes - file_offset, std::max(record_end, index + kPageBytes));
+    std::string rest(end - std::min<uint64_t>(end, records.size()), '\0');
+    if (!is_zeros(records.substr(index, end - index))) continue;
+    if (!rest.empty()) {
+      RS_RETURN_IF_ERROR(storage::read_stored_range(file, file_offset + records.size(),
+                                                    std::as_writable_bytes(std::span(rest))));
+    }
+    if (is_zeros(rest)) {
+      return make_zeros_error(file, page_offset,
+                              "this page has only zeros, and its file system shows no holes");
+    }
+  }
+  return absl::OkStatus();
+}
+
+// An upload that lacks only the rest of its last page has no hole on any file system. `records` are
+// the last ones of `file`.
+Status check_final_zeros(const proto::InputFile& file, uint32_t record_size,
+                         std::string_view records) {
+  const uint64_t zero_bytes = round_up(kMinFinalZeroBytes, record_size);
+  const uint64_t stored_bytes = proto::get_stored_bytes(file);
+  const uint64_t last_page_bytes = (stored_bytes - 1) % kPageBytes + 1;
+  if (file.trailer_bytes() > 0 || zero_bytes >= last_page_bytes ||
+      !is_zeros(get_suffix(records, zero_bytes))) {
+    return absl::OkStatus();
+  }
+  std::string page(last_page_bytes, '\0');
+  RS_RETURN_IF_ERROR(storage::read_stored_range(file, stored_bytes - page.size(),
+                                                std::as_writable_bytes(std::span(page))));
+  if (is_zeros(page) || !is_zeros(get_suffix(page, zero_bytes))) return absl::OkStatus();
+  RS_ASSIGN_OR_RETURN(const std::string head,
+                      read_content(file, 0, FramingChecker::get_block_bytes(record_size)));
+  // A file that has such records before other ones uses them as filler.
+  const size_t content_bytes = head.find_last_not_of('\0') + 1;
+  for (size_t start = 0; start < content_bytes; start += record_size) {
+    if (is_zeros(std::string_view(head).substr(start, record_size))) return absl::OkStatus();
+  }
+  return make_zeros_error(file, stored_bytes - zero_bytes,
+                          "the file ends with a record of zeros, unlike those at its start");
 }
 
 Status check_description(const proto::InputFile& file, std::string_view head) {
@@ -182,19 +235,32 @@ Status FramingChecker::check_structure(std::string_view head) const {
 }
 
 Status FramingChecker::check_preallocation(uint64_t offset_bytes, std::string_view records) {
-  if (has_checked_preallocation_ || file_.is_included() || !file_.sorted_output_url().empty() ||
-      !file_.expected_hashes().empty() || proto::is_compressed(file_) || is_s3_url(file_.url()) ||
-      !has_zero_page(file_.header_bytes() + offset_bytes, records)) {
+  if (file_.is_included() || !file_.sorted_output_url().empty() ||
+      !file_.expected_hashes().empty() || proto::is_compressed(file_) || is_s3_url(file_.url())) {
     return absl::OkStatus();
   }
-  has_checked_preallocation_ = true;
+  const uint64_t file_offset = file_.header_bytes() + offset_bytes;
+  if (has_zero_page(file_offset, records)) {
+    if (!std::exchange(has_checked_extents_, true)) RS_RETURN_IF_ERROR(check_extents());
+    if (may_hide_holes_) {
+      RS_RETURN_IF_ERROR(
+          check_zero_pages(file_, format_.record_size, file_offset, records, unpadded_bytes_));
+    }
+  }
+  if (offset_bytes + records.size() < file_.size_bytes()) return absl::OkStatus();
+  return check_final_zeros(file_, format_.record_size, records);
+}
+
+Status FramingChecker::check_extents() {
+  RS_ASSIGN_OR_RETURN(unpadded_bytes_, find_unpadded_size(file_, format_.record_size));
+  may_hide_holes_ = storage::may_hide_holes(file_.url());
   storage::FileInfo unpadded_file = storage::make_file_info(file_);
-  RS_ASSIGN_OR_RETURN(unpadded_file.size_bytes, find_unpadded_size(file_, format_.record_size));
+  unpadded_file.size_bytes = unpadded_bytes_;
   const auto unwritten_offset = storage::find_unwritten_offset(unpadded_file);
   // A read tells an outage or a changed file from an unreadable one.
   if (!unwritten_offset.ok()) RS_RETURN_IF_ERROR(storage::check_readable(file_));
   RS_RETURN_IF_ERROR(unwritten_offset.status());
-  if (!unwritten_offset->has_value()) return check_final_zeros(file_, format_.record_size);
+  if (!unwritten_offset->has_value()) return absl::OkStatus();
   return make_malformed_error(
       file_,
       fmt::format("offset_bytes={}: the file is preallocated or sparse, so this part may be "

@@ -38,15 +38,19 @@ class FramingChecker {
   // Checks the signature, and decides whether TERMINATOR_AUTO applies.
   Status inspect_first_block(std::string_view records);
   Status check_structure(std::string_view head) const;
-  // Refuses a file with unwritten extents or holes, once `records` could be part of one.
+  // Refuses a file whose zeros in `records` may be unwritten.
   Status check_preallocation(uint64_t offset_bytes, std::string_view records);
+  Status check_extents();
   Status report_misframed_record(uint64_t offset_bytes, std::string_view following_bytes);
 
   const proto::InputFile& file_;
   uint64_t offset_bytes_;
   RecordFormat format_;
   bool is_first_block_ = true;
-  bool has_checked_preallocation_ = false;
+  bool has_checked_extents_ = false;
+  // check_extents sets these two.
+  bool may_hide_holes_ = false;
+  uint64_t unpadded_bytes_ = 0;
 };
 
 // Refuses a file whose content, header included, starts with a `head` that identify_format knows.

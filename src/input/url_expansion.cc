@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -47,8 +48,28 @@ bool is_file(const Entry& entry) {
   return entry.type == Type::kFile || entry.type == Type::kSpecial;
 }
 
+bool is_empty_directory(const Entry& entry) {
+  std::error_code error;  // The walk reports it.
+  return entry.type == Type::kDirectory && std::filesystem::is_empty(entry.file.url, error);
+}
+
 bool is_range_file(const Entry& entry) {
   return entry.type == Type::kFile && output::get_range_output_url(entry.file.url);
+}
+
+bool may_match_range_name(std::string_view pattern) {
+  constexpr std::string_view kRangePrefix = "part-";
+  return kRangePrefix.starts_with(
+      pattern.substr(0, std::min(pattern.find_first_of("*?[\\"), kRangePrefix.size())));
+}
+
+// Returns whether the first of `patterns` may name an output whose range files they select.
+bool may_select_ranges(Patterns patterns) {
+  return patterns.size() == 1 ||
+         (patterns.size() == 2 &&
+          std::ranges::any_of(output::list_first_range_names(), [&](const std::string& name) {
+            return matches_pattern(patterns[1], name);
+          }));
 }
 
 // kAmbiguous has a hidden name that no known program uses, so it may or may not be input.
@@ -126,12 +147,8 @@ class UrlExpander {
       return absl::OkStatus();
     }
     const bool is_last = patterns.size() == 1;
-    const bool selects_ranges =
-        is_last ||
-        (patterns.size() == 2 &&
-         std::ranges::any_of(output::list_first_range_names(), [&](const std::string& name) {
-           return matches_pattern(patterns[1], name);
-         }));
+    const bool selects_ranges = may_select_ranges(patterns);
+    const size_t first_index = expansion_.files.size();
     record_prefix(directory_url, pattern);
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, patterns));
     find_possible_prefixes(entries);
@@ -144,7 +161,41 @@ class UrlExpander {
       }
       RS_RETURN_IF_ERROR(add_selected_entry(selection, std::move(entry), patterns.subspan(1)));
     }
-    return absl::OkStatus();
+    return check_unmatched_output(directory_url, patterns, first_index);
+  }
+
+  // A pattern cannot match the range files that an output has lost, or does not have yet. The files
+  // from `first_index` on are the matches of `patterns` in the directory at `url`.
+  Status check_unmatched_output(const std::string& url, Patterns patterns, size_t first_index) {
+    const bool has_data_directory = patterns.size() == 3 && is_hidden_name(patterns[0]) &&
+                                    matches_pattern(patterns[0], kDataDirectoryName);
+    const std::span files = std::span(expansion_.files).subspan(first_index);
+    const auto is_range = [](const proto::InputFile& file) {
+      return output::get_range_output_url(file.url()).has_value();
+    };
+    // On S3 this takes a request, so a directory with other matches counts as one of plain files.
+    if ((patterns.size() > 1 && !has_data_directory) || names_directories_ ||
+        !may_match_range_name(patterns.back()) || url == own_output_url_ ||
+        (is_s3_url(url) ? !files.empty() : std::ranges::any_of(files, is_range))) {
+      return {};
+    }
+    Result<output::Manifest> manifest = output::read_manifest(url);
+    if (!manifest.ok()) {
+      const Status error = apply_manifest_exclusion(options_, url, manifest.status());
+      if (!files.empty()) return keep_outage(error);
+      if (!absl::IsNotFound(error)) return add_omission(error);
+      if (!has_data_directory) return {};
+      return check_hidden_entry(
+          url, {Type::kDirectory, {.url = storage::join_url(url, kDataDirectoryName)}});
+    }
+    std::erase_if(manifest->ranges, [&](const output::ManifestRange& range) {
+      const std::vector<std::string> names = absl::StrSplit(range.path, '/');
+      return !std::ranges::equal(patterns, names, matches_pattern) ||
+             is_excluded(options_, storage::join_url(url, range.path), /*is_file=*/true);
+    });
+    std::vector<proto::InputFile> range_files(manifest->ranges.size());
+    const Status status = output::pin_range_files(url, manifest->ranges, range_files);
+    return status.ok() ? status : add_omission(status);
   }
 
   // `patterns` select within the entry, unless they are empty.
@@ -195,14 +246,19 @@ class UrlExpander {
     const bool needs_only_names = !is_last && patterns[1] == ".";
     const std::string literal_url = storage::join_url(directory_url, pattern);
     if (pattern.find_first_of(kGlobCharacters) == std::string::npos) {
-      return is_last || needs_only_names ? find_name_or_staging(directory_url, pattern)
-                                         : reader_.find_directory(literal_url);
+      return is_last || needs_only_names || (may_select_ranges(patterns) && !is_s3_url(literal_url))
+                 ? find_name_and_staging(directory_url, pattern)
+                 : reader_.find_directory(literal_url);
     }
     const bool matches_itself = matches_glob(pattern, pattern);
     // A list of many names with brackets must not read the directory for each.
     if (!matches_itself && !is_s3_url(directory_url)) {
       Result<Entries> literal = reader_.find_entries(literal_url);
-      if (!literal.ok() || (!literal->empty() && literal->front().error.ok())) return literal;
+      if (!literal.ok()) return literal;
+      if (!literal->empty() && literal->front().error.ok()) {
+        expansion_.literal_urls.push_back(literal_url);
+        return literal;
+      }
     }
     const auto is_selected = [&](const std::string& name) {
       const std::optional<std::string> output_name = parse_staging_name(name);
@@ -214,6 +270,7 @@ class UrlExpander {
         read_entries(directory_url, {pattern.substr(0, pattern.find_first_of("*?[\\")), is_selected,
                                      /*is_shallow=*/!is_last, needs_only_names}));
     if (find_entry(entries, pattern) == nullptr) return entries;
+    expansion_.literal_urls.push_back(literal_url);
     const size_t other_count =
         std::erase_if(entries, [&](const Entry& entry) { return get_name(entry) != pattern; });
     // A shell creates such a file from a pattern without matches, as in `touch *.dat`.
@@ -226,19 +283,36 @@ class UrlExpander {
     return entries;
   }
 
-  // On POSIX, the output of an unfinished job exists only as a staging directory beside `name`.
-  Result<Entries> find_name_or_staging(const std::string& directory_url, const std::string& name) {
-    Result<Entries> entries = reader_.find_entries(storage::join_url(directory_url, name));
-    if (!entries.ok() || !entries->empty() || is_s3_url(directory_url)) return entries;
-    return find_staging(directory_url, name);
+  // On POSIX, the output of an unfinished job is a staging directory beside `name`, which is absent
+  // or an empty directory until then.
+  Result<Entries> find_name_and_staging(const std::string& directory_url, const std::string& name) {
+    const std::string url = storage::join_url(directory_url, name);
+    RS_ASSIGN_OR_RETURN(const Entries entries, reader_.find_entries(url));
+    if (is_s3_url(url) || (!entries.empty() && !is_empty_directory(entries.front()))) {
+      return entries;
+    }
+    RS_ASSIGN_OR_RETURN(Entries staging_entries, find_staging(url));
+    // The job may have been published between the two reads.
+    RS_ASSIGN_OR_RETURN(const Entries later_entries, reader_.find_entries(url));
+    staging_entries.insert(staging_entries.end(), later_entries.begin(), later_entries.end());
+    return staging_entries;
   }
 
-  Result<Entries> find_staging(const std::string& directory_url, const std::string& name) {
+  Result<Entries> find_staging(const std::string& output_url) {
+    if (is_excluded(options_, output_url)) return Entries();
+    const std::string name = storage::get_base_name(output_url);
     const auto is_staging = [&](const std::string& other) {
       return parse_staging_name(other) == name;
     };
-    Result<Entries> entries = reader_.read_entries(directory_url, {.is_selected = is_staging});
-    return absl::IsPermissionDenied(entries.status()) ? Entries() : entries;
+    Result<Entries> entries =
+        reader_.read_entries(storage::get_parent_url(output_url), {.is_selected = is_staging});
+    if (!absl::IsPermissionDenied(entries.status())) return entries;
+    expansion_.omissions.add_refusal(
+        output_url,
+        "is absent or empty, and may be an unfinished output, which only its parent directory "
+        "shows: {}; permit that listing, or skip it with --exclude",
+        get_message(entries.status()));
+    return Entries();
   }
 
   // Returns whether an entry that `pattern` matches is input, and otherwise records why not.
@@ -290,7 +364,8 @@ class UrlExpander {
           (file.size_bytes == 0 || file.url.find('.', file.url.rfind('/')) == std::string::npos) &&
           !directory_urls.contains(file.url) &&
           may_name_directory(storage::get_base_name(file.url)) &&
-          !is_excluded(options_, file.url) && !is_included(options_, file.url)) {
+          !is_excluded(options_, file.url) &&
+          (lists_only_directories_ || !is_included(options_, file.url))) {
         expansion_.possible_prefixes.push_back({file.url, file.size_bytes});
       }
     }
@@ -319,12 +394,13 @@ class UrlExpander {
     return absl::OkStatus();
   }
 
-  // A job stages beside the target of a symbolic link, which is an empty directory until then.
-  Status check_link_target(const std::string& url) {
-    const std::string target_url = is_s3_url(url) ? url : storage::normalize_url(url).value_or(url);
-    if (target_url == url || target_url == own_output_url_) return absl::OkStatus();
-    RS_ASSIGN_OR_RETURN(const Entries entries, find_staging(storage::get_parent_url(target_url),
-                                                            storage::get_base_name(target_url)));
+  // A job stages beside its empty output directory, or beside the target of a link to it. The walk
+  // has seen those siblings unless `url` is a link or the input URL.
+  Status check_empty_directory(const std::string& url) {
+    if (is_s3_url(url)) return absl::OkStatus();
+    const std::string target_url = storage::normalize_url(url).value_or(url);
+    if ((target_url == url && url != input_url_) || target_url == own_output_url_) return {};
+    RS_ASSIGN_OR_RETURN(const Entries entries, find_staging(target_url));
     if (!entries.empty()) refuse_unfinished_output(url, entries.front().file.url);
     return absl::OkStatus();
   }
@@ -379,7 +455,7 @@ class UrlExpander {
     expansion_.directory_urls.push_back(url);
     record_prefix(url, "");
     RS_ASSIGN_OR_RETURN(Entries entries, read_entries(url, {}));
-    if (entries.empty()) RS_RETURN_IF_ERROR(check_link_target(url));
+    if (entries.empty()) RS_RETURN_IF_ERROR(check_empty_directory(url));
     if (const Entry* const entry = find_entry(entries, output::kManifestName);
         entry != nullptr && entry->type != Type::kDirectory) {
       if (!entry->error.ok()) return add_omission(entry->error);

@@ -49,6 +49,7 @@ struct UrlExpansion {
   std::vector<storage::FileInfo> possible_prefixes;  // Objects that are empty or have no extension.
   std::vector<ListedPrefix> listed_prefixes;
   std::vector<SearchedDirectory> searched_directories;
+  std::vector<std::string> literal_urls;  // Existing names that a glob's component has spelled.
   std::vector<storage::FileInfo> checksum_files;
   std::vector<proto::SkippedFile> skipped_files;
   absl::flat_hash_map<std::string, Status> bad_files;  // By URL, the faults of some of `files`.

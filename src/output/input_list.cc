@@ -151,7 +151,7 @@ ObjectWriter encode_file(const File& file, Samples samples) {
   if (file.trailer_bytes() > 0) element.add_number("trailer_bytes", file.trailer_bytes());
   OutputJson hashes;  // Keeps one for each algorithm.
   for (const std::string& hash : file.expected_hashes()) {
-    hashes[std::string(find_hash_algorithm(hash.size()).value())] = absl::BytesToHexString(hash);
+    hashes[std::string(get_expected_hash_name(hash.size()))] = absl::BytesToHexString(hash);
   }
   for (const auto& [name, hash] : hashes.items()) element.add_bytes(name, hash);
   if (file.has_digest()) {
@@ -192,12 +192,14 @@ void decode_file(const JsonField& element, File& file) {
   size_bytes -= file.header_bytes();
   file.set_trailer_bytes(element.get_optional("trailer_bytes").get_unsigned(size_bytes));
   file.set_size_bytes(size_bytes - file.trailer_bytes());
-  for (const HashAlgorithm& algorithm : kHashAlgorithms) {
+  const auto add_hash = [&](const HashAlgorithm& algorithm) {
     const char* const name = algorithm.name.data();
     if (element.has_member(name) && element[name].get_hex_bytes().size() == algorithm.size_bytes) {
       file.add_expected_hashes(element[name].get_hex_bytes());
     }
-  }
+  };
+  std::ranges::for_each(kHashAlgorithms, add_hash);
+  add_hash(kHadoopHash);
   std::ranges::sort(*file.mutable_expected_hashes());
   file.set_version(element["version"].get_bytes());
   if (!element.has_member("checksum")) return;

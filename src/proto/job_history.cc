@@ -13,6 +13,7 @@ void drop_input_urls(JobRecord& job) {
   JobRequest& request = *job.mutable_request();
   request.clear_input_urls();
   request.clear_prefix_urls();
+  request.clear_link_urls();
   request = JobRequest(request);  // Cleared fields keep their memory; a copy does not.
 }
 

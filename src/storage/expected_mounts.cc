@@ -7,6 +7,7 @@
 
 #include "base/host_name.h"
 #include "base/mutex.h"
+#include "storage/configured_mounts.h"
 #include "storage/mount_points.h"
 #include "storage/url.h"
 
@@ -51,6 +52,7 @@ class ExpectedMounts {
     const std::string mount_point = table->find_mount_point(path);
     const MountPoints records = list_enclosing_records(path, mount_point);
     RS_RETURN_IF_ERROR(check_records(path, records, *table));
+    RS_RETURN_IF_ERROR(check_configured_mounts(path, *table));
     const auto is_current = [&](const proto::MountPoint& record) {
       const Mount& mount = table->mounts.at(mount_point);
       return record.path() == mount_point && !record.is_unused() &&

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <filesystem>
 #include <list>
 #include <memory>
 #include <optional>
@@ -25,11 +26,18 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::string_view kSshfsType = "fuse.sshfs";
-// Local overlays, and network file systems whose caches last for about a second by default.
-constexpr std::array<std::string_view, 11> kCoherentFuseTypes = {
-    "fuse.bindfs",     "fuse.ceph-fuse", "fuse.encfs",       "fuse.fuse-overlayfs",
-    "fuse.glusterfs",  "fuse.gocryptfs", "fuse.juicefs",     "fuse.mergerfs",
-    "fuse.squashfuse", "fuse.unionfs",   "fuse.unionfs-fuse"};
+// A daemon without a subtype, such as bindfs.
+constexpr std::string_view kPlainFuseType = "fuse";
+// These show other directories of this host, with whatever cache those have.
+constexpr auto kOverlayTypes = std::to_array<std::string_view>(
+    {"fuse.bindfs", "fuse.encfs", "fuse.fuse-overlayfs", "fuse.gocryptfs", "fuse.mergerfs",
+     "fuse.unionfs", "fuse.unionfs-fuse"});
+// Their files never change, or their caches last for about a second by default.
+constexpr auto kCoherentFuseTypes = std::to_array<std::string_view>(
+    {"fuse.ceph-fuse", "fuse.glusterfs", "fuse.juicefs", "fuse.squashfuse"});
+// Desktops and containers have these, and nobody stacks storage on them.
+constexpr auto kServiceTypes = std::to_array<std::string_view>(
+    {"fuse.gvfsd-fuse", "fuse.lxcfs", "fuse.portal", "fuse.snapfuse", "fuse.vmware-vmblock"});
 // The default dcache_timeout of sshfs is 20 s, and an entry is still valid in the second after it.
 constexpr std::chrono::seconds kDefaultCacheAge{21};
 constexpr std::chrono::milliseconds kProbeInterval{50};
@@ -71,6 +79,51 @@ Status make_cache_error(const std::string& mount_point, std::string_view cause,
                          "mount_point={}: {}, so its listings may lack new files; {}, or if its "
                          "listings are current, pass --include {}",
                          mount_point, cause, remedy, mount_point);
+}
+
+// Returns the directory that an overlay shows, if the mount table names it.
+std::optional<std::string> find_source_directory(const Mount& mount) {
+  std::error_code error;
+  if (!mount.source.starts_with('/') || !std::filesystem::is_directory(mount.source, error)) {
+    return std::nullopt;
+  }
+  return normalize_url(mount.source).value_or(mount.source);
+}
+
+bool is_overlay(const Mount& mount) {
+  return std::ranges::count(kOverlayTypes, mount.type) > 0 ||
+         (mount.type == kPlainFuseType && find_source_directory(mount));
+}
+
+bool has_unknown_cache(const Mount& mount) {
+  return (mount.type == kPlainFuseType || mount.type.starts_with("fuse.")) &&
+         mount.type != kSshfsType && std::ranges::count(kCoherentFuseTypes, mount.type) == 0 &&
+         !is_overlay(mount);
+}
+
+// Returns a caching mount that may be beneath the overlay at `mount_point`: on the way from its
+// source, or if that is unknown, anywhere on this host.
+std::optional<std::string> find_cache_beneath(const MountTable& table, std::string mount_point) {
+  const auto has_cache = [](const std::string& path, const Mount& mount) {
+    return mount.type == kSshfsType ? may_cache_listings(path) : has_unknown_cache(mount);
+  };
+  for (std::set<std::string> visited_paths; visited_paths.insert(mount_point).second;) {
+    const std::optional<std::string> source = find_source_directory(table.mounts.at(mount_point));
+    if (!source) break;
+    mount_point = table.find_mount_point(*source);
+    const auto mount = table.mounts.find(mount_point);
+    if (mount == table.mounts.end()) return std::nullopt;
+    if (is_overlay(mount->second)) continue;
+    return has_cache(mount_point, mount->second) ? std::optional(mount_point) : std::nullopt;
+  }
+  // Probing an unrelated sshfs could hang.
+  for (const auto& [path, mount] : table.mounts) {
+    if (std::ranges::count(kServiceTypes, mount.type) == 0 &&
+        (mount.type == kSshfsType || has_unknown_cache(mount))) {
+      return path;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -119,10 +172,16 @@ Status ListingCacheGuard::check_directory(const std::string& path) const {
     stale_directories_[real_path] = mount_point;
     return {};
   }
-  if (!type.starts_with("fuse.") || std::ranges::count(kCoherentFuseTypes, type) > 0 ||
-      is_accepted_(mount_point)) {
-    return {};
+  if (is_accepted_(mount_point)) return {};
+  if (is_overlay(mount->second)) {
+    const std::optional<std::string> cache_path = find_cache_beneath(*table, mount_point);
+    if (!cache_path) return {};
+    return make_cache_error(mount_point,
+                            fmt::format("this overlay may show the caching mount at {} of type={}",
+                                        *cache_path, table->mounts.at(*cache_path).type),
+                            "read the input without the overlay");
   }
+  if (!has_unknown_cache(mount->second)) return {};
   return make_cache_error(mount_point, fmt::format("type={} may cache for any time", type),
                           "use the s3:// URL of a bucket, or name each file with --input-list");
 }

@@ -72,25 +72,27 @@ MountTable parse_table(FILE* file) {
   }
   std::map<std::string, std::vector<std::string>> fields_by_id;
   std::set<std::pair<std::string, std::string>> attachments;
-  std::vector<std::pair<std::string, std::string>> ids_and_types;
+  std::vector<std::pair<std::string, size_t>> ids_and_type_indexes;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     std::vector<std::string> fields = absl::StrSplit(line, ' ');
     const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
     std::string mount_point;
-    if (type_index > kMountPointIndex && type_index < fields.size() &&
+    if (type_index > kMountPointIndex && type_index + 1 < fields.size() &&
         absl::CUnescape(fields[kMountPointIndex], &mount_point) && mount_point.starts_with('/')) {
       fields[kMountPointIndex] = mount_point;
       attachments.emplace(fields[kParentIdIndex], mount_point);
       if (fields[type_index] == "autofs") continue;
-      ids_and_types.emplace_back(fields[0], fields[type_index]);
+      ids_and_type_indexes.emplace_back(fields[0], type_index);
       fields_by_id[fields[0]] = fields;
     }
   }
   MountTable table;
-  for (const auto& [id, type] : ids_and_types) {
+  for (const auto& [id, type_index] : ids_and_type_indexes) {
     if (is_hidden(fields_by_id, attachments, id)) continue;
     const std::vector<std::string>& fields = fields_by_id.at(id);
-    table.mounts[fields[kMountPointIndex]] = {type, fields[kRootIndex],
+    std::string source;
+    if (!absl::CUnescape(fields[type_index + 1], &source)) source.clear();
+    table.mounts[fields[kMountPointIndex]] = {fields[type_index], source, fields[kRootIndex],
                                               count_layers(fields_by_id, fields)};
   }
   return table;

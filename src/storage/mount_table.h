@@ -16,7 +16,8 @@ struct Mount {
   bool operator==(const Mount&) const = default;
 
   std::string type;
-  std::string root;  // The directory of the file system that is mounted: "/" unless it is bound.
+  std::string source;  // A device, a server or, for some overlays, a directory.
+  std::string root;    // The directory of the file system that is mounted: "/" unless it is bound.
   uint32_t layer_count = 1;  // The number of file systems that are stacked at the mount point.
 };
 

@@ -66,6 +66,7 @@ proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Par
   };
   merge_lists(recorded.input_urls(), given.input_urls(), *request.mutable_input_urls());
   merge_lists(recorded.prefix_urls(), given.prefix_urls(), *request.mutable_prefix_urls());
+  merge_lists(recorded.link_urls(), given.link_urls(), *request.mutable_link_urls());
   merge_lists(partition.request().input_options().exclude_patterns(),
               given_options.exclude_patterns(), *options.mutable_exclude_patterns());
   merge_lists(recorded.input_options().include_patterns(), given_options.include_patterns(),

@@ -70,6 +70,59 @@ def test_mount_of_an_unknown_type_is_listed_only_on_request(cluster, storage, re
     check_output(job)
 
 
+def mount_overlay(cluster, namespace, file_system):
+    """Stacks unionfs, whose source the mount table does not name, or bindfs, whose source it does.
+    Returns the mount point."""
+    root = cluster.storage.root
+    if file_system == "unionfs":
+        mount_storage(cluster, namespace)
+        return root
+    path = cluster.directory / "overlay"
+    path.mkdir()
+    start_daemon(cluster, [*namespace.prefix, "bindfs", "-f", "--no-allow-other", root, path])
+    wait_until(namespace.resolve_path(path / "input").exists, "bindfs is mounted")
+    return path
+
+
+@pytest.mark.parametrize("file_system", ["unionfs", "bindfs"])
+@pytest.mark.parametrize("has_cache", [False, True])
+def test_overlay_is_refused_only_above_a_cache(cluster, storage, file_system, has_cache):
+    job = create_job(storage, make_records(1000))
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = namespace.prefix
+    if has_cache:
+        mount_storage(cluster, namespace, ["dcache_timeout=3000"], "sshfs")
+    path = mount_overlay(cluster, namespace, file_system)
+    options = ["--dry-run", *job.replace(inputs=(path / "input",)).get_options()]
+    result = cluster.run_command("sort", *options, expected_status=2 if has_cache else 0)
+    if has_cache:
+        assert "type=fuse.sshfs" in result.stderr and f"--include {path}" in result.stderr
+        cluster.run_command("sort", *options, "--include", path)
+
+
+def test_daemon_without_a_subtype_or_a_source_directory_is_refused(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    cluster.prefix = mount_storage(cluster, options=["fsname=remote"])
+    result = cluster.run_command("sort", "--dry-run", *job.get_options(), expected_status=2)
+    assert "type=fuse may cache" in result.stderr
+
+
+@pytest.mark.large
+def test_cache_of_sshfs_hides_no_late_file(cluster, storage):
+    cluster.prefix = mount_storage(cluster, file_system="sshfs")
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
+    cluster.start(1)
+    job_id = cluster.submit_job(create_job(storage, make_records(1000)))
+    coordinator.wait_for_fault("coordinator.late_files", "block")
+    list_command = [*cluster.prefix, "ls", storage.get_url("input")]
+    names = subprocess.check_output(list_command)
+    storage.write_file("input/late.dat", make_records(100, seed=3).tobytes())
+    assert subprocess.check_output(list_command) == names
+    gate.open()
+    assert cluster.wait_for_job(job_id)["late_files"] == [storage.get_url("input/late.dat")]
+
+
 def test_verify_lists_input_on_a_mount_of_an_unknown_type_on_request(cluster, storage):
     job = create_job(storage, make_records(1000), file_count=1)
     cluster.start(1)

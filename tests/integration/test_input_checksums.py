@@ -1,8 +1,12 @@
 """Files are verified against the checksum files beside them, which are never sorted."""
 
+import concurrent.futures
 import hashlib
 import json
+import os
+import struct
 import subprocess
+import zlib
 
 import pytest
 
@@ -243,3 +247,121 @@ def test_file_named_like_a_checksum_file_is_sorted_on_request(tree):
     tree.write_files("in/a.md5")
     tree.check_refusal(["in"], "a.md5: the checksum file is invalid")
     tree.sort(["in"], "output", ["in/a.md5"], ["--include", "*.md5"])
+
+
+def cut_file(tree, path):
+    tree.storage.write_file(path, tree.records[path][:20].tobytes())
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("checksum_path, prefix", [
+    ("all/SHA256SUMS", "night/a/"), ("all/all.sha256", "night/a/"), ("all/night/a.sha256", "a/"),
+    ("all/night/a.sha256", "")])
+@pytest.mark.parametrize("input_path", ["all/night/a", "all/night/a/*.dat", "all/night/a/1.dat"])
+def test_checksum_file_above_the_input_is_applied(tree, checksum_path, prefix, input_path):
+    tree.write_files("all/night/a/1.dat")
+    tree.storage.write_file(checksum_path, format_checksums(
+        {f"{prefix}1.dat": tree.records["all/night/a/1.dat"].tobytes()}))
+    tree.sort([input_path], "output", ["all/night/a/1.dat"], ["--require-checksums"])
+    cut_file(tree, "all/night/a/1.dat")
+    assert MISMATCH in run_to_failure(tree, tree.create_job([input_path], "cut"))["message"]
+
+
+@pytest.mark.all_storages
+def test_checksum_files_of_other_files_above_the_input_have_no_effect(tree):
+    tree.write_files("all/a/1.dat")
+    tree.storage.write_file("all/SHA256SUMS", format_checksums({"backup/a/1.dat": b"other"}))
+    tree.storage.write_file("all/MD5SUMS", b"not a list of hashes\n")
+    tree.storage.write_file("all/a.sha1", hashlib.sha1(b"an archive").hexdigest().encode())
+    tree.storage.write_file("all/a.md5", format_checksums({"a.tar": b"an archive"}, "md5"))
+    job = tree.sort(["all/a"], "output", ["all/a/1.dat"])
+    assert not read_input_list(job).get("skipped_files")
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_checksum_file_above_the_input_is_found_among_many_keys(tree):
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda index: tree.storage.write_file(f"all/{index}", b"x"), range(1100)))
+    tree.write_files("all/a/1.dat")
+    write_checksum_file(tree.storage, "all/SHA256SUMS", "a/1.dat")
+    tree.sort(["all/a"], "output", ["all/a/1.dat"], ["--require-checksums"])
+
+
+@pytest.mark.parametrize("link, target, checksum_path, entry, input_path", [
+    ("in/b.dat", "store/1.dat", "in/b.dat.sha256", "b.dat", "in/b.dat"),
+    ("in/b.dat", "store/1.dat", "in/delivery.sha256", "b.dat", "in/b.dat"),
+    ("in/b.dat", "store/1.dat", "store/SHA256SUMS", "1.dat", "in/b.dat"),
+    ("in/depot", "store", "in/SHA256SUMS", "depot/1.dat", "in/depot"),
+    ("in/depot", "store", "in/SHA256SUMS", "depot/1.dat", "in/depot/1.dat"),
+    ("in/depot", "store", "in/SHA256SUMS", "depot/1.dat", "in/depot/*.dat")])
+def test_checksum_file_applies_through_a_named_link(tree, link, target, checksum_path, entry,
+                                                    input_path):
+    tree.write_files("store/1.dat")
+    tree.create_link(link, target)
+    write_checksum_file(tree.storage, checksum_path, entry)
+    tree.sort([input_path], "output", ["store/1.dat"], ["--require-checksums"])
+    cut_file(tree, "store/1.dat")
+    assert MISMATCH in run_to_failure(tree, tree.create_job([input_path], "cut"))["message"]
+
+
+@pytest.mark.parametrize("input_path", ["in/*.dat", "in/a.dat"])
+@pytest.mark.parametrize("create_entry", [os.mkfifo, lambda path: path.symlink_to("absent")],
+                         ids=["fifo", "broken_link"])
+def test_checksum_file_that_is_no_readable_file_is_refused(tree, input_path, create_entry):
+    tree.write_files("in/a.dat")
+    create_entry(tree.storage.root / "in/SHA256SUMS")
+    tree.check_refusal([input_path], "in/SHA256SUMS")
+    tree.sort([input_path], "output", ["in/a.dat"], ["--exclude", "SHA256SUMS"])
+
+
+def test_file_in_a_directory_that_cannot_be_listed_needs_a_checksum_or_consent(cluster):
+    if os.geteuid() == 0:
+        cluster.prefix = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    write_checksum_file(tree.storage, "in/delivery.sha256", "a.dat")
+    directory = tree.storage.root / "in"
+    directory.chmod(0o311)
+    cluster.callback(directory.chmod, 0o755)
+    tree.check_refusal(["in/a.dat"], "cannot be searched", f"--include {directory}")
+    tree.sort(["in/a.dat", "in/delivery.sha256"], "named", ["in/a.dat"], ["--require-checksums"])
+    tree.sort(["in/a.dat"], "accepted", ["in/a.dat"], ["--include", directory])
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("input_path", ["in/d[1]/a.dat", "in/d[1]", "in/d[1]/*.dat"])
+def test_checksum_file_adds_no_match_of_a_name_with_brackets(tree, input_path):
+    tree.write_files("in/d[1]/a.dat", "in/d1/a.dat")
+    write_checksum_file(tree.storage, "in/SHA256SUMS", "d[1]/a.dat", "d1/a.dat")
+    tree.sort([input_path], "output", ["in/d[1]/a.dat"], ["--require-checksums"])
+
+
+@pytest.mark.parametrize("path", ["d/" * 129 + "b.dat", "b" * 4097], ids=["deep", "long"])
+def test_checksum_file_with_an_impossible_path_is_invalid(tree, path):
+    tree.write_files("in/a.dat")
+    tree.storage.write_file("in/SHA256SUMS", format_checksums({path: b""}))
+    tree.check_refusal(["in"], "max_bytes=4096 or max_depth=128")
+
+
+def format_hadoop_checksums(content, chunk_bytes):
+    crcs = [zlib.crc32(content[offset:offset + chunk_bytes])
+            for offset in range(0, len(content), chunk_bytes)]
+    return b"crc\0" + struct.pack(f">{1 + len(crcs)}I", chunk_bytes, *crcs)
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("input_path, name, record_count, chunk_bytes", [
+    ("in", "a.dat", DIVIDED_RECORD_COUNT, 256), ("in/*.dat", "a.dat", 128, 512),
+    ("in/a.dat.gz", "a.dat.gz", 1000, 512)])
+def test_checksum_file_of_hadoop_is_applied(tree, input_path, name, record_count, chunk_bytes):
+    path = f"in/{name}"
+    tree.write_files(path, record_count=record_count)
+    tree.storage.write_file(f"in/.{name}.crc",
+                            format_hadoop_checksums(tree.storage.read_file(path), chunk_bytes))
+    job = tree.sort([input_path], "output", [path], ["--require-checksums"])
+    assert "hadoop_crc" in read_input_list(job)["files"][0]
+    tree.cluster.run_command("verify", tree.get_url("output"), "--input", tree.get_url(input_path))
+    tree.write_files(path, record_count=record_count)
+    assert MISMATCH in run_to_failure(tree, tree.create_job([input_path], "other"))["message"]
+    tree.sort([input_path], "excluded", [path], ["--exclude", ".*.crc"])

@@ -81,3 +81,18 @@ def test_store_is_recognized_behind_a_proxy_that_replaces_its_name(cluster, mini
     else:
         tree.sort(["input"], "output", ["input/a.dat"])
     assert rule.match_count > 0
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("suffix", ["", "/out"])
+def test_marker_hides_no_output_from_a_glob(tree, suffix, is_deleted):
+    for name in ("a", "b"):
+        tree.write_files(f"{name}.dat")
+        tree.sort([f"{name}.dat"], f"sorted/{name}{suffix}", [f"{name}.dat"])
+    tree.storage.write_file("sorted/README", b"No output is below this object.")
+    tree.storage.write_file("sorted/b", b"")
+    if is_deleted:
+        tree.storage.delete_file("sorted/b")
+    result = tree.cluster.run_command("read", "--strict", tree.get_url(f"sorted/*{suffix}"))
+    assert len(result.stdout) == tree.records["a.dat"].nbytes + tree.records["b.dat"].nbytes
+    tree.check_refusal([f"sorted/*{suffix}"], "sorted/b: this", options=("--exclude", "README"))

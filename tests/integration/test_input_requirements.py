@@ -110,7 +110,7 @@ def test_checksum_file_shows_a_file_that_a_cache_beneath_another_mount_hides(clu
     names = subprocess.check_output(list_command)
     tree.write_records(paths[1], tree.records[paths[1]])
     assert subprocess.check_output(list_command) == names
-    tree.sort(["input"], "output", paths, ["--require-checksums"])
+    tree.sort(["input"], "output", paths, ["--require-checksums", "--include", storage.root])
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)

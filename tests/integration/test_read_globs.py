@@ -118,7 +118,7 @@ def test_glob_reports_failed_night(cluster, storage, suffix, glob):
     finished = create_night(storage, f"03-01{suffix}", make_records(500))
     cluster.run_job(finished)
     failed = create_night(storage, f"03-02{suffix}", make_records(500, seed=3))
-    storage.write_file(f"{failed.inputs[0]}/grown.dat", failed.records.tobytes() + bytes(100))
+    storage.write_file(f"{failed.inputs[0]}/grown.dat", failed.records.tobytes() + b"x" * 100)
     assert cluster.run_job(failed, expected_status=1)["error"]["code"] == "input_duplicate"
     check_unfinished_night(cluster, glob, finished, failed)
 

@@ -14,7 +14,7 @@ from support.fuse_mounts import mount_storage
 from support.inputs import InputTree
 from support.namespace import Namespace
 from support.open_writers import rewrite_between_maps, store_through_mapping
-from support.records import make_records
+from support.records import Job, make_records
 
 RECORD_COUNT = 20_480  # A quarter of the file is whole pages.
 QUARTER_BYTES = RECORD_COUNT * 25
@@ -134,10 +134,9 @@ def test_unwritten_extent_after_many_holes_is_found(cluster, path):
     tree.check_refusal(["input"], f"offset_bytes={300 * 8192}: the file is preallocated")
 
 
-@pytest.mark.parametrize("layout", ["preallocated", "reserved_beyond_end", "fuse",
-                                    "read_only"])
+@pytest.mark.parametrize("layout", ["preallocated", "reserved_beyond_end", "read_only"])
 def test_zero_records_of_an_open_complete_file_are_sorted(cluster, path, layout):
-    prefix = mount_storage(cluster) if layout == "fuse" else ()
+    prefix = ()
     if layout == "read_only":
         namespace = cluster.enter_context(Namespace("mount"))
         namespace.run_command("mount", "--bind", "-o", "ro", path.parent, path.parent)
@@ -146,24 +145,57 @@ def test_zero_records_of_an_open_complete_file_are_sorted(cluster, path, layout)
     cluster.start_worker(prefix=prefix)
     tree = InputTree(cluster)
     quarter_count = 8 if layout == "reserved_beyond_end" else 4
-    write_quarters(tree, path, (0, 3) if layout == "fuse" else (0, 2),
-                   quarter_count * QUARTER_BYTES)
+    write_quarters(tree, path, (0, 2), quarter_count * QUARTER_BYTES)
     with open(path, "r+b", buffering=0) as file:
         file.write(tree.records["input/a.dat"].tobytes())
         tree.sort(["input"], "output", ["input/a.dat"])
 
 
-def test_final_zeros_are_refused_where_the_file_system_hides_holes(cluster, path):
+@pytest.mark.parametrize("missing_index", [1, 3])
+def test_zero_pages_are_refused_where_the_file_system_hides_holes(cluster, path, missing_index):
     cluster.prefix = mount_storage(cluster)
     cluster.start(1)
     tree = InputTree(cluster)
-    write_quarters(tree, path, (0, 1, 2))
+    write_quarters(tree, path, {0, 1, 2, 3} - {missing_index})
     job = tree.create_job(["input"], "refused")
-    assert "its last size_bytes=4096 are zeros" in tree.submit(job, expected_status=1).stderr
+    assert (f"offset_bytes={missing_index * QUARTER_BYTES}: this page has only zeros"
+            in tree.submit(job, expected_status=1).stderr)
     check_no_output(job)
     tree.sort(["input"], "included", ["input/a.dat"], ["--include", "a.dat"])
     write_checksum_file(cluster.storage, "input/SHA256SUMS", "a.dat")
     tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_single_missing_page_is_found_between_two_blocks_of_the_check(cluster, path):
+    cluster.prefix = mount_storage(cluster)
+    cluster.start(1)
+    content = bytearray(make_records(2000).tobytes())
+    content[15 * 4096:16 * 4096] = bytes(4096)  # The first block ends at 65,500.
+    path.write_bytes(content)
+    InputTree(cluster).check_refusal(["input"], f"offset_bytes={15 * 4096}: this page")
+
+
+def test_pages_of_padding_are_sorted_where_the_file_system_hides_holes(cluster, path):
+    cluster.prefix = mount_storage(cluster)
+    cluster.start(1)
+    records = np.pad(make_records(50), ((0, 0), (0, 9900)))
+    path.write_bytes(records.tobytes())
+    job = Job(cluster.storage, records)
+    cluster.run_job(job)
+    check_output(job, is_cleaned_up=False)
+
+
+def test_upload_that_lacks_the_records_of_its_last_page_is_refused(cluster, path):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    records = make_records(1010).copy()
+    with open(path, "wb", buffering=0) as file:
+        os.posix_fallocate(file.fileno(), 0, records.nbytes)
+        file.write(records[:-3].tobytes())
+    assert "ends with a record of zeros" in tree.submit(tree.create_job(["input"]), 1).stderr
+    records[-3:] = records[5] = 0
+    tree.write_records("input/a.dat", records)
+    tree.sort(["input"], "filler", ["input/a.dat"])
 
 
 @pytest.mark.parametrize("reserved_bytes", [0, 4 * QUARTER_BYTES], ids=["sparse", "preallocated"])

@@ -1,11 +1,10 @@
 """Truncated, unfinished or misframed input that is sorted with status 0."""
 
+import base64
 import gzip
 import hashlib
 import mmap
 import os
-import struct
-import zlib
 
 import pytest
 
@@ -56,19 +55,22 @@ def test_random_records_of_twice_the_given_size_are_refused(cluster, storage):
 
 
 @mark_known_bug(601)
-def test_checksum_file_above_the_input_directory_is_applied(cluster, storage):
+def test_repeated_command_applies_a_later_checksum_file(cluster, storage):
     storage.write_file("input/a.dat", HALF_CONTENT)
-    storage.write_file("SHA256SUMS",
-                       f"{hashlib.sha256(CONTENT).hexdigest()}  input/a.dat\n".encode())
-    check_refusal(cluster, "a.dat")
+    assert run_sort(cluster).returncode == 0
+    storage.write_file("input/SHA256SUMS",
+                       f"{hashlib.sha256(CONTENT).hexdigest()}  a.dat\n".encode())
+    result = run_sort(cluster)
+    with expect_bug():
+        assert result.returncode != 0 or "a.dat" in result.stderr
 
 
 @mark_known_bug(602)
-def test_checksum_file_of_hadoop_is_applied(cluster, storage):
-    storage.write_file("input/a.dat", HALF_CONTENT)
-    storage.write_file("input/.a.dat.crc", b"crc\0" + struct.pack(">I", 512) + b"".join(
-        struct.pack(">I", zlib.crc32(CONTENT[offset:offset + 512]))
-        for offset in range(0, len(CONTENT), 512)))
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_checksum_in_the_metadata_of_an_object_is_applied(cluster, storage):
+    storage.client.put_object(
+        Bucket=storage.bucket, Key="input/a.dat", Body=HALF_CONTENT,
+        Metadata={"md5chksum": base64.b64encode(hashlib.md5(CONTENT).digest()).decode()})
     check_refusal(cluster, "a.dat")
 
 

@@ -1,13 +1,10 @@
 """Faulty stores and mounts, their settings, and a downgrade."""
 
 import itertools
-import subprocess
 
 import pytest
 
-from support.fuse_mounts import mount_storage
 from support.known_bug import expect_bug, mark_known_bug
-from support.namespace import Namespace
 from support.process import Process, wait_until
 from support.records import create_job, make_records
 from support.releases import get_release_program
@@ -43,25 +40,6 @@ def test_delayed_request_of_release_1_0_writes_no_manifest_into_a_deleted_output
     assert result.returncode != 0 and result.stdout == b""
     with expect_bug():
         assert storage.list_files("output") == []
-
-
-@mark_known_bug(632)
-def test_cache_beneath_another_mount_hides_no_file(cluster, storage):
-    job = create_job(storage, make_records(1000), file_count=2)
-    hidden_path = storage.list_files("input")[1]
-    content = storage.read_file(hidden_path)
-    storage.delete_file(hidden_path)
-    namespace = cluster.enter_context(Namespace("mount"))
-    mount_storage(cluster, namespace, ["dcache_timeout=3000"], "sshfs")
-    cluster.prefix = mount_storage(cluster, namespace)
-    cluster.start(1)
-    list_command = [*cluster.prefix, "ls", storage.get_url("input")]
-    names = subprocess.check_output(list_command)
-    storage.write_file(hidden_path, content)
-    assert subprocess.check_output(list_command) == names
-    status = cluster.run_job(job, expected_status=None)
-    with expect_bug():
-        assert status["error"] or status["input_bytes"] == job.records.size
 
 
 @mark_known_bug(720)

@@ -111,6 +111,7 @@ constexpr RequestField kRequestFields[] = {
     {"requested_text_format", kNothing},  // text_format is its effect.
     {"output_url", kNothing},             // It selects the job.
     {"prefix_urls", kNothing},
+    {"link_urls", kNothing},
     {"stable", kNothing},  // Every sort is stable.
     {"columns", kNothing},
     {"deadline_unix_ms", kNothing},
