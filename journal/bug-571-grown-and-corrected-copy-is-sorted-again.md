@@ -6,6 +6,19 @@ Class: wrong answer
 
 Cause: Detection of overlapping files
 
-Known issue: A copy that has grown tenfold and is 25% corrected is sorted again in 13 to 20% of cases (1.3: 2%), and a corrected one in the middle of a large file in up to 57%.
+Known issue: A copy that has grown tenfold and is 25% corrected is sorted again in 3% of cases. So is a corrected one in the middle of a file that is 30 to 100 times as large, in 5 to 45%.
 
 It is what release 2.0 left of [bug 53](bug-053-grown-copies.md), as a model tester's review of the journal found.
+
+## Fixed
+
+Two shared segments in each of a file's last two doublings show a copy, which raises the tenfold case from 80 to 97%. In the middle of a large file, an original that fills 8 of its windows is found in 95% instead of 68%; see [shared-blocks.md](shared-blocks.md). Files that draw from 0.3 values for each record are now refused in 0.055% of the pairs.
+
+## What remains
+
+A sample survives only if its records were not corrected, and the number of samples is that of the stored digest.
+
+## Tests
+
+- `test_corrected_copies_in_tenfold_files_are_pending` in `tests/datasets/test_partial_copies.py`
+- The expected failure is in `tests/known_bugs/test_known_overlaps.py`.

@@ -1,7 +1,8 @@
-// Usage: overlap_benchmark [windows | FILE_COUNT [RECORD_COUNT]]
+// Usage: overlap_benchmark [windows | blocks | FILE_COUNT [RECORD_COUNT]]
 // Without arguments, prints how often the overlap rule refuses random pairs of each kind, with
 // sketches of 64 entries, with extra entries, and with the digests of release 1.3. With `windows`,
 // prints how often the window samples alone do, by the windows that the smaller file fills.
+// With `blocks`, prints it for files of 0.3 to 1.3 MB that share a minority of their records.
 // Otherwise prints the time of the index for that many distinct files, with and without a common
 // header and filler.
 #include <fmt/format.h>
@@ -221,6 +222,43 @@ void print_window_rates() {
   }
 }
 
+// The files have their shared records at `position` and `other_position`, from 0 to 1, as one block
+// or in bursts of `burst_count` at equal indexes.
+void print_block_rate(double fraction, double position, double other_position,
+                      size_t burst_count = 0) {
+  constexpr int kBlockPairCount = 2000;
+  std::mt19937_64 random;
+  int refused_count = 0;
+  for (int pair_index = 0; pair_index < kBlockPairCount; ++pair_index) {
+    const size_t count = 40'000 + random() % 40'000;
+    const Records records = make_records(random() / 2, count);
+    Records other = make_records(random() / 2, count + random() % count);
+    const auto shared_count = static_cast<size_t>(fraction * count);
+    if (burst_count == 0) {
+      std::copy_n(records.begin() + std::lround(position * (count - shared_count)), shared_count,
+                  other.begin() + std::lround(other_position * (other.size() - shared_count)));
+    }
+    for (size_t index = 0; burst_count > 0 && index + burst_count <= count; index += burst_count) {
+      if (std::uniform_real_distribution<>()(random) >= fraction) continue;
+      std::copy_n(&records[index], burst_count, &other[index]);
+    }
+    refused_count += count_refusal(make_source(records, 0), make_source(other, 1));
+  }
+  fmt::print("shared_fraction={:4} positions={:3},{:3} burst_count={:2} refused_percent={:7.3f}\n",
+             fraction, position, other_position, burst_count,
+             100.0 * refused_count / kBlockPairCount);
+}
+
+void print_block_rates() {
+  for (const double fraction : {0.05, 0.1, 0.25, 0.4}) {
+    for (const auto& [position, other_position] :
+         {std::pair(1.0, 0.0), {0.5, 0.3}, {0, 0}, {1, 1}}) {
+      print_block_rate(fraction, position, other_position);
+    }
+    for (const size_t burst_count : {1, 50}) print_block_rate(fraction, 0, 0, burst_count);
+  }
+}
+
 void print_index_time(size_t file_count, size_t record_count, const Records& start) {
   std::vector<proto::SourceFile> files(file_count);
   std::vector<Source> sources;
@@ -248,6 +286,10 @@ int main(int argument_count, char** arguments) {
   }
   if (std::string_view(arguments[1]) == "windows") {
     print_window_rates();
+    return 0;
+  }
+  if (std::string_view(arguments[1]) == "blocks") {
+    print_block_rates();
     return 0;
   }
   for (const Records& start : {Records(), join_records({make_records(0, 15), Records(20, 15)})}) {

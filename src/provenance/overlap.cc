@@ -17,6 +17,10 @@ using Hashes = std::span<const uint32_t>;
 
 // With fewer, a minority of shared records would too often be most of a sample.
 constexpr int kMinSharedSketchCount = 16;
+// These suffice if none is absent, which a shared quarter gives in one pair of 65,536.
+constexpr int kMinUnanimousSketchCount = 8;
+// If this many entries are absent and none is present, any shared block is too small to find.
+constexpr int kMinDisjointSketchCount = 32;
 // By this margin, absent records must outnumber present ones to outweigh a common start or end.
 constexpr int kRefutationMargin = 4;
 constexpr size_t kHeadHashCount = kHeadRecordCount - 1;
@@ -129,15 +133,21 @@ bool is_prefix(const proto::SourceFile& file, const proto::SourceFile& other) {
          std::ranges::equal(body, get_identifying_body(convert_to_legacy_digest(other.digest())));
 }
 
-// Returns whether most records of `file` occur in `other`.
+// Returns whether most records of `file`, or a block of them, occur in `other`.
 bool is_contained(const proto::SourceFile& file, const proto::SourceFile& other) {
   const SketchSample sample =
       sample_sketch(make_span(file.digest().sketch()), make_span(other.digest().sketch()));
   // Extra entries give many more pairs a small sample, in which a reference block may be a
   // majority.
   if (sample.has_unique_share(0.75) ||
+      (sample.unique_count >= kMinUnanimousSketchCount && sample.absent_count == 0) ||
       sample_sketch(get_base_sketch(file.digest()), get_base_sketch(other.digest()))
           .has_unique_share(0.5)) {
+    return true;
+  }
+  if (file.size_bytes() <= other.size_bytes() &&
+      (sample.present_count > 0 || sample.absent_count < kMinDisjointSketchCount) &&
+      has_shared_block(other, file)) {
     return true;
   }
   if (sample.absent_count >= sample.present_count + kRefutationMargin) return false;

@@ -1,5 +1,6 @@
-// The overlap rule: two files overlap if most of the distinct records of one occur in the other.
-// Their digests have samples that estimate this. See "Duplicates" in docs/input.md for the limits.
+// The overlap rule: two files overlap if most of the distinct records of one occur in the other,
+// or if they share a block of records with which they neither both start nor both end. Their
+// digests have samples that estimate this. See "Duplicates" in docs/input.md for the limits.
 // No function performs I/O.
 #pragma once
 

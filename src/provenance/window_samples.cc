@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <span>
+#include <vector>
 
 #include "provenance/float_code.h"
 
@@ -23,6 +25,10 @@ constexpr int kMinSharedCount = 4;
 // A window's sample is also one of the smaller file only if that file's windows are smaller. So
 // the larger file's windows are enlarged until the smaller file fills at most this many.
 constexpr uint64_t kMaxComparedWindowCount = 32;
+// In a shared block, windows with a shared sample outnumber the others by this many.
+constexpr int64_t kMinBlockMargin = 6;
+// One window in ten of a shared block lacks a shared sample, so longer gaps end the block.
+constexpr int64_t kMaxBlockGapCount = 6;
 
 // Returns the smallest window size that the limits allow for a file with a record at `offset`.
 uint32_t select_size_bits(uint64_t offset, const proto::SampleRates& rates) {
@@ -72,6 +78,54 @@ void add_position(int index, int& position) {
   position = position == HashPositions::kAbsent ? index : HashPositions::kRepeated;
 }
 
+// A sample that each of two files has once.
+struct SharedSample {
+  int64_t offset = 0;  // Of its window in the smaller file.
+  int64_t other_offset = 0;
+};
+
+// Returns them in the order of `other`, whose windows it enlarges to at least `size_bits`. Sets
+// `size_bits` to their size.
+std::vector<SharedSample> find_shared_samples(proto::WindowSamples other,
+                                              const proto::WindowSamples& windows,
+                                              uint32_t& size_bits) {
+  enlarge_windows(size_bits, other);
+  size_bits = other.size_bits();
+  absl::flat_hash_map<uint32_t, HashPositions> positions(windows.hashes_size());
+  for (int index = 0; index < windows.hashes_size(); ++index) {
+    add_position(index, positions[windows.hashes(index)].index);
+  }
+  positions.erase(kEmptyWindowHash);
+  for (int index = 0; index < other.hashes_size(); ++index) {
+    const auto entry = positions.find(other.hashes(index));
+    if (entry != positions.end()) add_position(index, entry->second.other_index);
+  }
+  std::vector<SharedSample> samples;
+  for (const uint32_t hash : other.hashes()) {
+    const auto entry = positions.find(hash);
+    if (entry == positions.end()) continue;
+    const auto [index, other_index] = entry->second;
+    if (index < 0 || other_index < 0) continue;
+    samples.push_back({int64_t{index} << windows.size_bits(), int64_t{other_index} << size_bits});
+  }
+  return samples;
+}
+
+// Returns how many samples from `first` on follow `start` and each other closely in both files.
+size_t count_adjoining_samples(auto first, auto end, SharedSample start, int64_t max_gap_bytes) {
+  size_t count = 0;
+  for (; first != end; ++first) {
+    const SharedSample& sample = *first;
+    if (std::abs(sample.offset - start.offset) > max_gap_bytes ||
+        std::abs(sample.other_offset - start.other_offset) > max_gap_bytes) {
+      break;
+    }
+    start = sample;
+    ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 void set_window_limits(uint64_t input_bytes, uint64_t file_count, proto::SampleRates& rates) {
@@ -118,37 +172,36 @@ bool has_too_few_windows(const proto::WindowSamples& windows) {
 bool has_embedded_copy(const proto::SourceFile& other, const proto::SourceFile& file) {
   const proto::WindowSamples& windows = file.digest().windows();
   if (has_too_few_windows(windows) || other.size_bytes() <= file.size_bytes()) return false;
-  proto::WindowSamples other_windows = other.digest().windows();
-  enlarge_windows(std::bit_width(file.size_bytes() / kMaxComparedWindowCount), other_windows);
+  uint32_t size_bits = std::bit_width(file.size_bytes() / kMaxComparedWindowCount);
+  const std::vector<SharedSample> samples =
+      find_shared_samples(other.digest().windows(), windows, size_bits);
+  if (std::cmp_less(samples.size(), kMinSharedCount)) return false;
+  const auto [first, last] = std::ranges::minmax(samples, {}, &SharedSample::offset);
+  const int64_t span_bytes = last.offset - first.offset - (int64_t{1} << windows.size_bits());
+  return std::cmp_greater_equal(2 * span_bytes, file.size_bytes()) &&
+         2 * (samples.size() << size_bits) >= file.size_bytes();
+}
 
-  absl::flat_hash_map<uint32_t, HashPositions> positions(windows.hashes_size());
-  for (int index = 0; index < windows.hashes_size(); ++index) {
-    add_position(index, positions[windows.hashes(index)].index);
-  }
-  positions.erase(kEmptyWindowHash);
-  for (int index = 0; index < other_windows.hashes_size(); ++index) {
-    const auto entry = positions.find(other_windows.hashes(index));
-    if (entry != positions.end()) add_position(index, entry->second.other_index);
-  }
-
-  const auto covers_half = [&](int window_count, uint32_t size_bits) {
-    return std::ldexp(2.0 * window_count, static_cast<int>(size_bits)) >=
-           static_cast<double>(file.size_bytes());
-  };
-  // Since `first_index`, the shared samples have outnumbered the others by `margin`.
-  int margin = 0;
-  int first_index = 0;
-  for (const uint32_t hash : other_windows.hashes()) {
-    const auto entry = positions.find(hash);
-    if (entry == positions.end() || entry->second.index < 0 || entry->second.other_index < 0) {
-      margin = std::max(margin - 1, 0);
-      continue;
-    }
-    if (margin++ == 0) first_index = entry->second.index;
-    if (margin >= kMinSharedCount && covers_half(margin, other_windows.size_bits()) &&
-        covers_half(entry->second.index - first_index - 1, windows.size_bits())) {
-      return true;
-    }
+bool has_shared_block(const proto::SourceFile& other, const proto::SourceFile& file) {
+  const proto::WindowSamples& windows = file.digest().windows();
+  if (windows.hashes_size() < kMinBlockMargin) return false;
+  uint32_t size_bits = windows.size_bits() + 1;
+  const std::vector<SharedSample> all_samples =
+      find_shared_samples(other.digest().windows(), windows, size_bits);
+  const int64_t max_gap_bytes = kMaxBlockGapCount << size_bits;
+  std::span<const SharedSample> samples = all_samples;
+  samples =
+      samples.subspan(count_adjoining_samples(samples.begin(), samples.end(), {}, max_gap_bytes));
+  const SharedSample end = {static_cast<int64_t>(file.size_bytes()),
+                            static_cast<int64_t>(other.size_bytes())};
+  samples = samples.first(samples.size() - count_adjoining_samples(samples.rbegin(), samples.rend(),
+                                                                   end, max_gap_bytes));
+  int64_t margin = 1;
+  for (size_t index = 1; index < samples.size(); ++index) {
+    const int64_t gap_count =
+        ((samples[index].other_offset - samples[index - 1].other_offset) >> size_bits) - 1;
+    margin = std::max<int64_t>(margin - gap_count, 0) + 1;
+    if (margin >= kMinBlockMargin) return true;
   }
   return false;
 }

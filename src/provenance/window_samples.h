@@ -52,8 +52,12 @@ void append_windows(const proto::WindowSamples& next, std::optional<uint64_t> fi
 // Returns whether the windows of a whole file are too few for has_embedded_copy.
 bool has_too_few_windows(const proto::WindowSamples& windows);
 
-// Returns whether consecutive windows of `other` have samples that span at least half of `file`.
-// One block of shared records that is under half of `file` never does.
+// Returns whether `other` has samples of `file` that span at least half of it, in as many windows
+// as that half would fill. One block of shared records that is under half of `file` never does.
 bool has_embedded_copy(const proto::SourceFile& other, const proto::SourceFile& file);
+
+// Returns whether both have one block of consecutive records, other than a reference block with
+// which both start or both end. Requires: `other` is at least as large as `file`.
+bool has_shared_block(const proto::SourceFile& other, const proto::SourceFile& file);
 
 }  // namespace rangesort::provenance

@@ -113,7 +113,7 @@ TEST(WindowSamplesTest, FindTextWithOtherLineEnds) {
             Relation::kOverlapping);
 }
 
-TEST(WindowSamplesTest, AcceptABlockOfUnderHalfOfAFile) {
+TEST(WindowSamplesTest, BlockOfUnderHalfOfAFileIsNoEmbeddedCopy) {
   const proto::SourceFile large = make_source(make_records(0, kLargeRecordCount), 0);
   std::mt19937 random(1);
   for (int round = 0; round < 300; ++round) {
@@ -127,6 +127,36 @@ TEST(WindowSamplesTest, AcceptABlockOfUnderHalfOfAFile) {
   }
 }
 
+TEST(WindowSamplesTest, SharedBlockIsAnOverlapUnlessBothFilesStartOrEndWithIt) {
+  std::mt19937 random(1);
+  const auto draw_records = [&](size_t min_count, size_t max_count) {
+    return make_records(uint64_t{random()} << 32, min_count + random() % (max_count - min_count));
+  };
+  for (int round = 0; round < 20; ++round) {
+    SCOPED_TRACE(round);
+    const Records block = draw_records(30'000, 40'000);
+    const auto match_layouts = [&](std::string_view first_layout, std::string_view second_layout) {
+      std::vector<proto::SourceFile> files;
+      for (const std::string_view layout : {first_layout, second_layout}) {
+        std::vector<Records> parts;
+        for (const char part : layout) {
+          parts.push_back(part == 'B'   ? block
+                          : part == 's' ? draw_records(1, 200)
+                                        : draw_records(60'000, 100'000));
+        }
+        files.push_back(make_source(join_records(parts), files.size()));
+      }
+      return match_pair(files[0], files[1]);
+    };
+    // B is the block. The others are a short and a long run of a file's own records.
+    EXPECT_EQ(match_layouts("lB", "Bl"), Relation::kOverlapping);
+    EXPECT_EQ(match_layouts("lBl", "lBl"), Relation::kOverlapping);
+    EXPECT_EQ(match_layouts("Bl", "lBl"), Relation::kOverlapping);
+    EXPECT_EQ(match_layouts("sBll", "sBll"), Relation::kDifferent);
+    EXPECT_EQ(match_layouts("llBs", "llBs"), Relation::kDifferent);
+  }
+}
+
 TEST(WindowSamplesTest, AcceptRecordsFromASmallSetOfValues) {
   std::mt19937 random(1);
   for (const uint64_t value_count : {1, 2, 20, 100, 300, 1000}) {
@@ -136,7 +166,7 @@ TEST(WindowSamplesTest, AcceptRecordsFromASmallSetOfValues) {
     for (const size_t count : {2000, 5000, 20'000, 100'000}) {
       records.resize(count);
       for (uint64_t& record : records) record = random() % value_count;
-      EXPECT_FALSE(has_embedded_copy(large, make_source(records, 1))) << value_count;
+      EXPECT_EQ(match_pair(large, make_source(records, 1)), Relation::kDifferent) << value_count;
     }
   }
 }

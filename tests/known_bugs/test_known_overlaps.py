@@ -33,31 +33,25 @@ def check_second_file_is_pending(dataset, name):
 
 
 @mark_known_bug(793)
-def test_file_that_shares_a_third_of_its_records_is_pending(cluster):
+def test_file_that_shares_every_fourth_record_is_pending(cluster):
     dataset = Dataset(cluster)
     original = dataset.deliver_file("night/a.dat", make_records(3000))
     dataset.run_sync()
-    other = make_records(2000, seed=3)
-    dataset.deliver_file("night/b.dat",
-                         np.vstack([other[:1000], original[1000:2000], other[1000:]]))
+    other = make_records(3000, seed=3)
+    other[::4] = original[::4]
+    dataset.deliver_file("night/b.dat", other)
     check_second_file_is_pending(dataset, "night/b.dat")
 
 
 @mark_known_bug(571)
-def test_corrected_copies_in_tenfold_files_are_pending(cluster):
+def test_corrected_copy_in_the_middle_of_a_large_file_is_pending(cluster):
     dataset = Dataset(cluster)
-    originals = [dataset.deliver_file(f"night/a{index}.dat", make_records(300, seed=4 * index))
-                 for index in range(30)]
+    corrected = dataset.deliver_file("night/a.dat", make_records(500)).copy()
     dataset.run_sync()
-    for index, original in enumerate(originals):
-        corrected = original.copy()
-        corrected[::4, -1] ^= 1
-        dataset.deliver_file(f"night/b{index}.dat",
-                             np.vstack([corrected, make_records(2700, seed=4 * index + 2)]))
-    result = dataset.run_sync(expected_status=None)
-    assert result.returncode in (0, 4), result.stderr
-    with expect_bug():
-        assert len(dataset.list_pending_urls()) == len(originals)
+    corrected[::4, -1] ^= 1
+    other = make_records(100_000, seed=3)
+    dataset.deliver_file("night/b.dat", np.vstack([other[:50_000], corrected, other[50_000:]]))
+    check_second_file_is_pending(dataset, "night/b.dat")
 
 
 def adopt_night(cluster, version):
