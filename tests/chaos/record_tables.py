@@ -99,9 +99,14 @@ class Schema:
     def get_rule_options(self, rule: DuplicateRule) -> list[str]:
         options = ["--duplicate-records", "skip"] if rule.skips_identical_records else []
         if rule.unique_fields:
-            options += ["--unique", ",".join(map(self.get_field_name, rule.unique_fields)),
+            options += ["--unique", ",".join(map(self._format_unique_field, rule.unique_fields)),
                         "--keep", "last" if rule.keeps_last else "first"]
         return options
+
+    def _format_unique_field(self, field: KeyField) -> str:
+        """Two random values may differ only in a last space or NUL byte."""
+        is_binary = self.is_fixed and self.columns[field.column_index].type.endswith("bytes")
+        return self.get_field_name(field) + ":exact" * is_binary
 
     def get_field_name(self, field: KeyField) -> str:
         index = field.column_index
