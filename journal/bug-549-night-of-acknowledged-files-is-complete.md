@@ -16,7 +16,7 @@ A night whose files were all removed and acknowledged is `complete`, although it
 
 ## Fix
 
-A live partition without an output whose entries are all acknowledged is `given_up`. Readers warn until a delivery or `--allow-empty` commits an output. It raises no alert and no status 4.
+A live partition without an output whose entries are all acknowledged is `given_up`. Readers warn until a delivery or `--allow-empty` commits an output. It raises no alert and no status 4. A sync no longer commits an empty output for a night whose files are all pending, which passed as complete once they were acknowledged.
 
 ## Cost
 

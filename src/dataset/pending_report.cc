@@ -125,10 +125,17 @@ std::vector<std::string> describe_problems(const std::string& root_url,
   } else if (lacks_output(partition)) {
     problems.push_back(fmt::format(
         "no output: run `{}`, with --allow-empty to accept that it has no records", sync_command));
+  } else if (is_given_up(partition) && partition.precedes_start()) {
+    // A sync that names it sorts its files, although their directory is acknowledged.
+    problems.push_back(fmt::format(
+        "given up: it precedes the dataset's first partition; to sort its files, run `{} "
+        "--allow-empty`; to leave it out for good, run `rangesort dataset expire {} --partition "
+        "{}`",
+        sync_command, quote_argument(root_url), quote_argument(escape_glob(partition.name()))));
   } else if (is_given_up(partition)) {
     problems.push_back(fmt::format(
         "given up: it has no output, and all its files are acknowledged; deliver them, or run `{} "
-        "--allow-empty` to accept that it has no records",
+        "--allow-empty` to commit whatever a sync of it accepts, even no record",
         sync_command));
   }
   return problems;

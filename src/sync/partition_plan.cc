@@ -405,9 +405,9 @@ class PartitionPlanner {
     const auto& bad_files = listing_.input.provenance.bad_files();
     const bool has_records = !outcome_.unsorted_urls.empty();
     // A night of copies or of excluded files gets an empty output, so that it is not missed.
-    if (!has_records && (has_accepted_input_ || !outcome_.pending_files.empty())) {
-      request_.set_allow_empty(true);
-    }
+    if (!has_records && has_accepted_input_) request_.set_allow_empty(true);
+    // Only the operator may declare a night empty whose files are all pending or acknowledged.
+    if (!has_records && !request_.allow_empty() && !outcome_.pending_files.empty()) return;
     plan_.refusal = check_series_format(view_, request_);
     plan_.refusal.Update(check_recorded_inputs());
     if (!plan_.refusal.ok()) return add_missed_entry(get_message(plan_.refusal));

@@ -40,6 +40,9 @@ def test_each_step_for_a_grown_copy_has_its_stated_effect(dataset, records, name
     check_pending(dataset, (path, "overlapping"))
     run_step(dataset, path, outcome)
     dataset.run_sync()
+    if outcome == "keep":  # It was the night's only file.
+        assert "given up" in dataset.run_read("--strict", expected_status=1).stderr
+        dataset.run_sync("--partition", SECOND, "--allow-empty")
     assert dataset.check_records(
         {"keep": [records], "replace": [grown], "add": [records, grown]}[outcome]) == ""
 

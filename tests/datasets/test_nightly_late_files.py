@@ -1,6 +1,8 @@
 """After exit status 0, every file of every night is in the dataset, however late it arrived."""
 
 import json
+import re
+import shlex
 
 import pytest
 
@@ -280,6 +282,12 @@ def test_nearest_night_before_the_first_is_missed_until_the_operator_decides(nig
         nights.run_sync(expected_status=4)
         assert nights.list_pending_urls() == [nights.get_file_url(DAYS[0])]
         nights.run_command("acknowledge", "--file", nights.get_file_url(DAYS[0]))
+        nights.run_sync()
+        warnings = nights.run_read("--strict", expected_status=1).stderr
+        commands = re.findall(r"(?m)^warning: .* for good, run `rangesort (.*)`", warnings)
+        assert len(commands) == 2
+        for command in commands:
+            nights.cluster.run_command(*shlex.split(command))
     nights.run_nightly(DAYS[3])
     nights.run_sync()
     nights.check_complete()
