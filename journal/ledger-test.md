@@ -33,6 +33,6 @@ It does not generate crashes, bad files, compressed input, or copies beyond the 
 
 Each script runs in private network, mount and PID namespaces, so fixed ports, mounts and leftover processes cannot reach another test. Exit status 1 counts only with the script's own verdict as its last line, since a traceback has that status too.
 
-All 262 cases took 2,700 s in sum on a loaded machine. Fifteen bugs have scripts that are marked `large`: those with a distributed MinIO, whose healing has no gate, and those that observe a starvation or measure a speed. Fault points or log lines replaced the sleeps and polling races of seven others.
+All 262 cases took 2,700 s in sum on a loaded machine. Sixteen bugs have scripts that are marked `large`: those with a distributed MinIO, whose healing has no gate, and those that need a race, observe a starvation or measure a speed. Fault points or log lines replaced the sleeps and polling races of seven others.
 
 Two gates were wrong guesses. `strace -P` matches only the first path of a `rename`, so the delay for bug 755 never happened. Blocking the cleanup for bug 817 hid the bug, because the coordinator has decided on the abort by then. Both showed as unexpected passes on release 2.0.
