@@ -16,12 +16,13 @@ The feed required every output of the earlier version, also of partitions withou
 
 ## Fix
 
-From a tagged version it requires only the outputs that it reads. An untagged, vacuumed version still fails at once.
+From a tagged version it requires only the outputs that it reads. If one of those was deleted, it compares with the version of the rebuild, provided that has the same sources; the ledger test found that case. An untagged, vacuumed version still fails at once.
 
 ## Cost
 
-None. If records were retracted from the deleted output after the tag, they are gone, and the feed fails.
+None. The feed still fails if the records to delete exist nowhere: the correction preceded the deletion or came with the rebuild, or vacuum has deleted the rebuilt output, which the tag does not protect.
 
 ## Tests
 
 - `tests/reproductions/user/bug_728_change_feed_fails_after_rebuild.py`
+- `test_feed_from_a_tag_survives_rebuilds_and_a_later_correction` in `tests/datasets/test_dataset_feed.py`

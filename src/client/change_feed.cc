@@ -1,6 +1,7 @@
 #include "client/change_feed.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/parallel.h"
 #include "dataset/change_plan.h"
@@ -14,39 +15,67 @@ using dataset::OutputSelection;
 using output::ChangeKind;
 using output::OutputReader;
 
-// The outputs of one version that a feed reads.
+// The outputs that one side of a feed reads.
 class OutputList {
  public:
-  explicit OutputList(const OutputSelection& selection) : selection_(selection) {}
-
-  void add_changed_outputs(const proto::Partition& partition, const proto::Partition& other) {
+  // `selection` has `partition`, and must outlive this object.
+  void add_changed_outputs(const OutputSelection& selection, const proto::Partition& partition,
+                           const proto::Partition& other) {
     for (auto& [entry, omitted_sources] : dataset::list_changed_outputs(partition, other)) {
-      const std::string url = storage::join_url(selection_.get_log().get_root_url(), entry->path());
-      members_.push_back({url, &partition, entry});
+      const std::string url = storage::join_url(selection.get_log().get_root_url(), entry->path());
+      members_.push_back({&selection, {url, &partition, entry}});
       outputs_.push_back({.url = url, .omitted_sources = std::move(omitted_sources)});
     }
   }
 
-  const dataset::SelectedOutputs& get_members() const { return members_; }
-
   Result<std::vector<OutputReader::Output>> read_manifests() && {
-    RS_RETURN_IF_ERROR(selection_.explain_error(run_in_parallel(
+    RS_RETURN_IF_ERROR(run_in_parallel(
         members_.size(), output::kOutputConcurrency, [&](size_t index, size_t) -> Status {
-          RS_ASSIGN_OR_RETURN(outputs_[index].manifest, selection_.read_manifest(members_[index]));
+          const auto& [selection, member] = members_[index];
+          Result<output::Manifest> manifest = selection->read_manifest(member);
+          RS_RETURN_IF_ERROR(selection->explain_error(manifest.status()));
+          outputs_[index].manifest = *std::move(manifest);
           return {};
-        })));
+        }));
     return std::move(outputs_);
   }
 
  private:
-  const OutputSelection& selection_;
-  dataset::SelectedOutputs members_;
+  std::vector<std::pair<const OutputSelection*, dataset::SelectedOutput>> members_;
   std::vector<OutputReader::Output> outputs_;
 };
 
 const proto::Partition& get_partition(const OutputSelection& selection, const std::string& name) {
   const proto::Partition* const partition = dataset::find_partition(selection.get_snapshot(), name);
   return partition == nullptr ? proto::Partition::default_instance() : *partition;
+}
+
+Status select_changed_outputs(OutputSelection& earlier, const proto::Partition& partition) {
+  for (const dataset::ChangedOutput& changed :
+       dataset::list_changed_outputs(get_partition(earlier, partition.name()), partition)) {
+    RS_RETURN_IF_ERROR(earlier.select_path(changed.entry->path()).status());
+  }
+  return {};
+}
+
+// Returns a version that has the records of `earlier` in `partition`, and whose changed outputs
+// exist. If one was deleted, that is the version of its rebuild, which is added to `versions`.
+Result<const OutputSelection*> find_baseline(OutputSelection& earlier,
+                                             const proto::Partition& partition,
+                                             std::deque<OutputSelection>& versions) {
+  const Status status = select_changed_outputs(earlier, partition);
+  if (status.ok()) return &earlier;
+  const proto::Partition& former = get_partition(earlier, partition.name());
+  uint64_t version = earlier.get_snapshot().version();
+  for (const proto::RetiredOutput& retired : partition.retired_outputs()) {
+    if (retired.retire_version() <= version) continue;
+    version = retired.retire_version();
+    RS_ASSIGN_OR_RETURN(auto rebuilt, OutputSelection::open(earlier.get_log(), version));
+    if (dataset::has_changed_sources(former, get_partition(rebuilt, partition.name()))) break;
+    if (select_changed_outputs(rebuilt, partition).ok())
+      return &versions.emplace_back(std::move(rebuilt));
+  }
+  return status;
 }
 
 Status check_whole_partitions(const OutputUrls& urls) {
@@ -103,18 +132,19 @@ Result<ChangeFeed> ChangeFeed::open(const OutputUrls& urls, uint64_t since, uint
   // releases an output of a tagged version, but a rebuild replaces one that was deleted.
   const bool is_tagged =
       std::ranges::count(later.get_log().get_snapshot().tags(), since, &proto::Tag::version) > 0;
-  OutputList earlier_list(earlier);
-  OutputList later_list(later);
+  std::deque<OutputSelection> rebuilt_versions;
+  OutputList earlier_list;
+  OutputList later_list;
   for (const proto::Partition* partition : later.list_partitions()) {
     if (partition->is_expired()) continue;
     const proto::Partition& former = get_partition(earlier, partition->name());
     if (!is_tagged) RS_RETURN_IF_ERROR(earlier.select_partition(partition->name()).status());
     if (!dataset::has_changed_sources(former, *partition)) continue;
-    earlier_list.add_changed_outputs(former, *partition);
-    later_list.add_changed_outputs(*partition, former);
-  }
-  for (const dataset::SelectedOutput& member : earlier_list.get_members()) {
-    RS_RETURN_IF_ERROR(earlier.select_path(member.entry->path()).status());
+    RS_ASSIGN_OR_RETURN(const OutputSelection* const baseline,
+                        find_baseline(earlier, *partition, rebuilt_versions));
+    const proto::Partition& base = get_partition(*baseline, partition->name());
+    earlier_list.add_changed_outputs(*baseline, base, *partition);
+    later_list.add_changed_outputs(later, *partition, base);
   }
   RS_ASSIGN_OR_RETURN(auto earlier_outputs, std::move(earlier_list).read_manifests());
   RS_ASSIGN_OR_RETURN(auto later_outputs, std::move(later_list).read_manifests());

@@ -108,6 +108,7 @@ std::vector<std::string> describe_problems(const std::string& root_url,
     if (!file.is_acknowledged()) files_by_reason[file.reason()].push_back(&file);
   }
   std::vector<std::string> problems;
+  problems.reserve(files_by_reason.size() + 1);
   for (const auto& [reason, files] : files_by_reason) {
     problems.push_back(fmt::format("{}: file_count={} {}, first path={}{}", get_reason_name(reason),
                                    files.size(), describe_reason(reason), files[0]->file().url(),

@@ -118,6 +118,21 @@ def test_feed_reads_no_unchanged_output(nights):
     assert nights.run_read("--since", version, "--changes", "insert").stdout == new_record
 
 
+@pytest.mark.parametrize("policy", ["retract", "rebuild"])
+def test_feed_from_a_tag_survives_rebuilds_and_a_later_correction(nights, policy):
+    nights.sort_new_files(f"{FIRST}/a.dat", f"{FIRST}/b.dat")
+    nights.run_command("init", "--corrections", policy)
+    nights.run_command("tag", "billed")
+    for _ in range(2):
+        for name in nights.list_outputs():
+            nights.delete_output(name)
+        nights.run_sync("--rebuild", FIRST)
+        assert nights.run_read("--since", "billed", "--changes", "insert").stdout == b""
+    records = correct_one_record(nights, f"{FIRST}/a.dat")
+    assert tuple(nights.run_read("--since", "billed", "--changes", kind).stdout
+                 for kind in ("delete", "insert")) == records
+
+
 @pytest.mark.parametrize("has_shard_version", [False, True])
 def test_shards_of_a_feed_have_the_bounds_of_a_version(nights, has_shard_version):
     nights.sort_new_files(f"{FIRST}/a.dat", f"{FIRST}/b.dat")
