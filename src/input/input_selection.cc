@@ -41,12 +41,15 @@ void check_output_outside(const proto::JobRequest& request, const std::string& i
     return storage::is_below_url(range_url,
                                  storage::normalize_url(directory_url).value_or(directory_url));
   };
-  const auto is_matched = [&](const std::string& name) {
-    return name.ends_with(proto::kOutputExtensions[0]) != request.has_text_format() &&
-           is_matched_by_glob(input_url, storage::join_url(output_url, name));
-  };
-  if ((is_glob(input_url) && std::ranges::any_of(output::list_first_range_names(), is_matched)) ||
-      std::ranges::any_of(expansion.directory_urls, holds_output)) {
+  // The format of text may still be unknown.
+  bool is_matched = false;
+  for (int kind = 0; kind <= proto::TextFormat::Kind_MAX && is_glob(input_url); ++kind) {
+    const std::string name = output::format_range_name(0, 1, request.compression(),
+                                                       static_cast<proto::TextFormat::Kind>(kind));
+    is_matched |= (kind != 0) == request.has_text_format() &&
+                  is_matched_by_glob(input_url, storage::join_url(output_url, name));
+  }
+  if (is_matched || std::ranges::any_of(expansion.directory_urls, holds_output)) {
     refusals.add_refusal(input_url, "output={} is inside the input; choose an output outside it",
                          output_url);
   }
