@@ -12,7 +12,7 @@ Found by a model tester of the fixes. Release 2.0 has no such step.
 
 ## Cause
 
-`make_recorded_target` in `sync/recorded_targets.cc` continues with the recorded `duplicate_files`, although `merge_requests` takes that option from each command, and the commands since have not had it. The step's record counts do not include those files. `dataset withdraw` uses the same target.
+`make_recorded_target` in `sync/recorded_targets.cc` continues with the recorded `duplicate_files`, although `merge_requests` takes that option from each command, and the commands since have not had it. The step's record counts do not include those files.
 
 ## Tests
 

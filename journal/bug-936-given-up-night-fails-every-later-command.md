@@ -8,11 +8,11 @@ Cause: Pending files
 
 Known issue: After a night with a wrong `--expect-records` is acknowledged, as its printed step advises, every later nightly command exits with 2, and `dataset status` shows nothing pending.
 
-Found by a model tester of the fixes. Release 2.0 forgets the count (bug 557), so the fix caused it.
+Found by a model tester of the fixes. Release 2.0 forgets the count (bug 557), so the fix caused this case. Both releases also exit with 2 after a night that has only bad files is acknowledged.
 
 ## Cause
 
-`PartitionPlanner::plan_first_output` in `sync/partition_plan.cc` sets `plan_.refusal` although the `missed` entry is acknowledged. `sync/sync_report.cc` reduces another night's refusal to status 4 only while that night has a pending file.
+`PartitionPlanner::plan_first_output` in `sync/partition_plan.cc` sets `plan_.refusal` although the `missed` entry is acknowledged. Before the acknowledgement, the same refusal gives the later commands status 4.
 
 ## Tests
 
