@@ -51,8 +51,11 @@ Result<std::vector<std::string>> list_unsorted_urls(const std::string& output_ur
   RS_ASSIGN_OR_RETURN(input::InputChanges changes,
                       input::find_input_changes(*job, {}, dataset::resolve_job_input));
   if (changes.late_urls.empty()) return changes.late_urls;
-  const std::set<std::string> divided_urls = list_divided_urls(job->request());
-  std::erase_if(changes.late_urls, [&](const auto& url) { return divided_urls.contains(url); });
+  std::set<std::string> complete_urls = list_divided_urls(job->request());
+  for (const proto::LateFile& file : changes.late_files) {
+    if (file.size_bytes() == 0) complete_urls.insert(file.url());  // It has no record to lose.
+  }
+  std::erase_if(changes.late_urls, [&](const auto& url) { return complete_urls.contains(url); });
   return changes.late_urls;
 }
 

@@ -43,7 +43,8 @@ def test_output_in_a_subdirectory_does_not_fail_the_enclosing_one(cluster, run_v
 @pytest.mark.parametrize("name", ["new.dat", "directory/new.dat", "upload.dat.tmp"])
 def test_names_a_file_of_the_input_that_was_not_sorted(cluster, storage, run_verify, name):
     job = publish_records(cluster, make_skewed_records(100))
-    storage.write_file("input/_SUCCESS", b"")
+    for flag_name in ("_SUCCESS", "scans.dat.done", "idle.dat"):
+        storage.write_file(f"input/{flag_name}", b"")
     assert run_verify(job)["ok"]
     storage.write_file(f"input/{name}", bytes(range(100)))
     [problem] = run_verify(job, expected_status=1)["problems"]
