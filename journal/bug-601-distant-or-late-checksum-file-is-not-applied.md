@@ -12,7 +12,7 @@ It is what release 2.0 left of [bug 350](bug-350-checksum-file-beside-a-glob.md)
 
 ## What is fixed
 
-The search now covers every directory above the input, and above the links that lead to it. Such a directory may hold the checksum files of years of other deliveries, or of other users, so only three kinds of name count there: those of a whole directory (`SHA256SUMS`), of the directory itself, and of the entry that leads to the input. Their relative paths must lead to the input exactly, and a file that lists no input may be invalid.
+The search now covers every directory above the input, and above the links that lead to it. Such a directory may hold the checksum files of years of other deliveries, or of other users, so only three kinds of name count there: those of a whole directory (`SHA256SUMS`), of the directory itself, and of the entry that leads to the input. Their paths must lead to the input exactly, and a file that lists no input may be invalid.
 
 On S3 that costs one request for each such directory in each listing, or eight if it has over 1,000 names. The tests are `test_checksum_file_above_the_input_is_applied` and the two after it in `tests/integration/test_input_checksums.py`.
 

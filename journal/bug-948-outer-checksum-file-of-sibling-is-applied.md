@@ -1,19 +1,27 @@
 # Bug 948: outer checksum file of sibling is applied
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Search for checksum files
-
-Known issue: A checksum file above the input that lists another directory's files by absolute paths is applied to input files whose paths end alike, which are then bad files.
-
 Found by a model tester of the fixes. Release 2.0 sorts all files, so it is a regression of the fix of bug 601. With `--max-bad-files` a valid file is omitted with status 0 and a warning; otherwise the job fails, or waits for files that only the other directory has.
+
+## Symptom
+
+A `SHA256SUMS` above the input that listed a sibling directory by absolute paths was applied to input files whose paths end alike.
 
 ## Cause
 
-`ChecksumMatcher::add_outer_entries` (`src/input/checksum_files.cc`) calls `make_paths_relative`, whose `remove_producer_directory` removes leading components until a path names an input file: `/data/raw/2027-03-01/north.csv` becomes `2027-03-01/north.csv`. It does so although the absolute path lies below the checksum file's own directory and exists. The search reaches `/`, so any ancestor's checksum file can do this.
+The removal of a producer's leading directories, which suits a checksum file inside a delivery, was also applied above the input.
+
+## Fix
+
+Above the input, an absolute path counts only as written. The error for a checksum file that may not be read now names the `--exclude` that skips it.
+
+## Cost
+
+A checksum file above the input with another host's absolute paths is not applied, as in release 2.0.
 
 ## Tests
 
-- `tests/reproductions/regressions/bug_948_outer_checksum_file_of_sibling_is_applied.py`
+The script, and `test_absolute_paths_above_the_input_count_only_as_written` and `test_forbidden_checksum_file_above_the_input_can_be_excluded_as_advised` in `tests/integration/test_input_checksums.py`.

@@ -75,6 +75,13 @@ ChecksumList read_checksum_file(const storage::FileInfo& file) {
   const Result<storage::Storage*> storage = storage::get_storage(file.url);
   const Result<std::string> content =
       storage.ok() ? (*storage)->read_file(file.url, kMaxChecksumFileBytes) : storage.status();
+  if (absl::IsPermissionDenied(content.status())) {
+    return {.error = make_path_error(StatusCode::kPermissionDenied, file.url,
+                                     "{}; this checksum file may list the input, so permit reading "
+                                     "it, or skip it with --exclude {}",
+                                     get_message(content.status()),
+                                     quote_argument(escape_glob(file.url)))};
+  }
   if (!content.ok()) return {.error = content.status()};
   ChecksumList list = parse_checksum_file(*content);
   const bool has_subject = list.error.ok() && list.entries.size() == 1 &&
@@ -136,8 +143,11 @@ class ChecksumMatcher {
   // Returns whether an entry names an input file, or else an outage, or why `file` is invalid.
   Result<bool> add_entries(const storage::FileInfo& file, std::vector<ChecksumEntry> entries) {
     const std::string directory_url = storage::get_parent_url(file.url);
-    const std::span<ChecksumEntry> relative_entries = make_paths_relative(directory_url, entries);
-    remove_producer_directory(directory_url, relative_entries);
+    const auto first_relative =
+        std::stable_partition(entries.begin(), entries.end(),
+                              [](const auto& entry) { return is_absolute_path(entry.path); });
+    remove_producer_directory(directory_url, {entries.begin(), first_relative});
+    remove_producer_directory(directory_url, {first_relative, entries.end()});
     bool is_applied = false;
     std::string url;
     for (const ChecksumEntry& entry : entries) {
@@ -157,8 +167,13 @@ class ChecksumMatcher {
                                  std::vector<ChecksumEntry> entries) {
     const std::string directory_url = storage::get_parent_url(file.url);
     const std::string subject_url = get_subject_url(file.url);
-    std::erase_if(entries, [](const ChecksumEntry& entry) { return entry.path.empty(); });
-    make_paths_relative(directory_url, entries);
+    const std::string prefix = storage::join_url(directory_url, "");
+    for (ChecksumEntry& entry : entries) {
+      if (entry.path.starts_with(prefix)) entry.path.erase(0, prefix.size());
+    }
+    std::erase_if(entries, [](const ChecksumEntry& entry) {
+      return entry.path.empty() || is_absolute_path(entry.path);
+    });
     const bool is_relative_to_subject = !subject_url.ends_with('/') &&
                                         !lists_input(directory_url, entries, 0) &&
                                         lists_input(subject_url, entries, 0);
@@ -233,16 +248,6 @@ class ChecksumMatcher {
     });
   }
 
-  // Returns the entries that were relative already.
-  std::span<ChecksumEntry> make_paths_relative(const std::string& directory_url,
-                                               std::vector<ChecksumEntry>& entries) const {
-    const auto first_relative =
-        std::stable_partition(entries.begin(), entries.end(),
-                              [](const auto& entry) { return is_absolute_path(entry.path); });
-    remove_producer_directory(directory_url, {entries.begin(), first_relative});
-    return {first_relative, entries.end()};
-  }
-
   // A checksum file that is named for input files, but lists none, must be meant for other files
   // that exist. Otherwise it is cut off, or its paths are misread. `last_url` is empty without
   // entries.
@@ -287,7 +292,7 @@ class ChecksumMatcher {
                            const std::string& named_url) const {
     std::string url = get_subject_url(checksum_url);
     const std::string name = url.substr(url.rfind('/') + 1);
-    const std::string resolved_url = resolve_entry(storage::get_parent_url(checksum_url), name);
+    std::string resolved_url = resolve_entry(storage::get_parent_url(checksum_url), name);
     if (is_listed(resolved_url) || storage::get_base_name(named_url) == name) return resolved_url;
     if (!entry.path.empty()) return named_url;
     const auto first = indexes_.lower_bound(url + '.');

@@ -170,7 +170,7 @@ size_t find_period(std::string_view sample, size_t distance, double height, size
 // itself, each in other records. Stops at `max_loss`.
 double compute_column_loss(std::string_view sample, size_t record_size, size_t part_bytes,
                            double max_loss) {
-  const auto record_count = static_cast<double>(sample.size() / record_size);
+  const double record_count = static_cast<double>(sample.size()) / static_cast<double>(record_size);
   double loss = 0;
   for (size_t column = 0; column < record_size && loss < max_loss; ++column) {
     const size_t other_column = (column + part_bytes) % record_size;

@@ -82,7 +82,8 @@ OPTION_CASES = {
 }
 UNTESTED_FIELDS = {
     "output_url": "selects the job", "prepare": "is one of the stages",
-    "prefix_urls": "follows from input_urls", "trusts_upload_checksums": "needs S3",
+    **dict.fromkeys(["prefix_urls", "link_urls"], "follows from --input"),
+    "trusts_upload_checksums": "needs S3",
     **dict.fromkeys(["expected_worker_count", "stops_with_client"], "only `sort` sets it"),
     **dict.fromkeys(["stores_sources", "dataset", "input_warnings"], "only datasets set it"),
     **dict.fromkeys(["input_options.excluded_output_urls",

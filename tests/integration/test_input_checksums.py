@@ -278,6 +278,27 @@ def test_checksum_files_of_other_files_above_the_input_have_no_effect(tree):
     assert not read_input_list(job).get("skipped_files")
 
 
+def test_absolute_paths_above_the_input_count_only_as_written(tree):
+    tree.write_files("all/a/1.dat", "all/raw/a/1.dat")
+    for path, options in [("all/raw/a/1.dat", []), ("all/a/1.dat", ["--require-checksums"])]:
+        tree.storage.write_file(
+            "all/SHA256SUMS", format_checksums({tree.get_url(path): tree.records[path].tobytes()}))
+        tree.sort(["all/a"], f"output-{len(options)}", ["all/a/1.dat"], options)
+
+
+def test_forbidden_checksum_file_above_the_input_can_be_excluded_as_advised(cluster):
+    if os.geteuid() == 0:
+        cluster.prefix = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("all/a/1.dat")
+    write_checksum_file(tree.storage, "all/SHA256SUMS", "a/1.dat")
+    path = tree.storage.root / "all/SHA256SUMS"
+    path.chmod(0)
+    tree.check_refusal(["all/a"], f"--exclude {path}")
+    tree.sort(["all/a"], "output", ["all/a/1.dat"], ["--exclude", path])
+
+
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
 def test_checksum_file_above_the_input_is_found_among_many_keys(tree):
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
