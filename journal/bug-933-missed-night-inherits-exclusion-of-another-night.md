@@ -1,18 +1,26 @@
 # Bug 933: missed night inherits exclusion of another night
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Pending files
-
-Known issue: The printed step for a `missed` night gives it the newest night's own `--exclude`, so its file of that name is left out with status 0.
-
 Found by a model tester of the fixes. Release 2.0 has no such step.
+
+## Symptom
+
+The printed step for a `missed` night gives it the newest night's own `--exclude`, so its file of that name is left out with status 0.
 
 ## Cause
 
 `make_missed_request` in `sync/recorded_targets.cc` copies the request of the newest other partition, and removes only its absolute exclusions. The step's commit records the relative ones for the missed night, although a pattern on a nightly command line applies only to its own night. The `--include` patterns and `--duplicate-files keep` are copied too.
+
+## Fix
+
+A night without files inherits no exclusion. One with files inherits only the patterns that all other partitions of the series have, and never `--duplicate-files keep`. With one other partition, its own pattern cannot be told from a configured one, and is still inherited.
+
+## Cost
+
+A configured pattern that is newer than the first night is not inherited.
 
 ## Tests
 

@@ -1,7 +1,9 @@
 #include "dataset/pending_changes.h"
 
 #include <map>
+#include <set>
 
+#include "base/compressed_name.h"
 #include "base/record_content.h"
 #include "dataset/source_table.h"
 #include "proto/job_error.h"
@@ -57,6 +59,10 @@ bool is_verdict(const PendingFile& pending) {
           (pending.reason() == PendingFile::AMBIGUOUS && pending.has_related_source()));
 }
 
+VerdictKey get_verdict_key(const proto::SourceFile& file) {
+  return {remove_compression_extension(file.url()), provenance::get_content_identity(file)};
+}
+
 bool is_ended_by_url(const PendingFile& pending) {
   return pending.reason() != PendingFile::VANISHED && pending.reason() != PendingFile::MISSED &&
          pending.reason() != PendingFile::DUPLICATED && pending.reason() != PendingFile::UNLISTED &&
@@ -84,7 +90,18 @@ proto::PendingChange make_pending_change(const proto::Partition& partition,
     file.set_is_acknowledged(old_file.is_acknowledged() && has_same_content(file, old_file));
     if (file.SerializeAsString() != old_file.SerializeAsString()) *change.add_added() = file;
   }
-  for (const auto& [key, file] : new_files) *change.add_added() = *file;
+  std::set<VerdictKey> acknowledged_keys;
+  for (const PendingFile& old_file : partition.pending_files()) {
+    if (old_file.is_acknowledged() && is_verdict(old_file)) {
+      acknowledged_keys.insert(get_verdict_key(old_file.file()));
+    }
+  }
+  for (const auto& [key, file] : new_files) {
+    PendingFile& added = *change.add_added() = *file;
+    if (is_verdict(*file) && acknowledged_keys.contains(get_verdict_key(file->file()))) {
+      added.set_is_acknowledged(true);
+    }
+  }
   return change;
 }
 

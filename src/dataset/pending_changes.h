@@ -3,6 +3,8 @@
 
 #include <span>
 #include <string>
+#include <string_view>
+#include <utility>
 
 #include "proto/dataset.pb.h"
 
@@ -20,6 +22,10 @@ proto::PendingFile make_omitted_file(const proto::BadFile& file);
 // Whether `pending` says how the content of its file relates to a source. Only the operator's
 // declaration, or other content, lets such a file add or remove records.
 bool is_verdict(const proto::PendingFile& pending);
+
+// The URL without .gz or .zst, which is a view into `file`, and the identity of the content.
+using VerdictKey = std::pair<std::string_view, std::pair<uint64_t, uint64_t>>;
+VerdictKey get_verdict_key(const proto::SourceFile& file);
 
 // Whether `pending` describes the file at its URL, and so ends when the partition accepts that URL.
 bool is_ended_by_url(const proto::PendingFile& pending);

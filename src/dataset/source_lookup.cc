@@ -75,12 +75,15 @@ class SourceLookup {
 
   // Requires: the previous and the equal sources are known.
   void find_recorded_entries() {
-    absl::flat_hash_map<std::string_view, const proto::PendingFile*> own_entries;  // By URL.
+    absl::flat_hash_map<VerdictKey, const proto::PendingFile*> own_entries;
     absl::flat_hash_map<std::pair<uint64_t, uint64_t>, const proto::PendingFile*> overlaps;
     for (const proto::Partition* const partition : shared_partitions_) {
       for (const proto::PendingFile& entry : partition->pending_files()) {
         if (!is_verdict(entry)) continue;
-        if (partition->name() == view_.partition.name()) own_entries[entry.file().url()] = &entry;
+        if (partition->name() == view_.partition.name()) {
+          const proto::PendingFile*& own = own_entries[get_verdict_key(entry.file())];
+          if (own == nullptr || entry.is_acknowledged()) own = &entry;
+        }
         if (entry.reason() == proto::PendingFile::OVERLAPPING) {
           overlaps.emplace(provenance::get_content_identity(entry.file()), &entry);
         }
@@ -89,9 +92,8 @@ class SourceLookup {
     if (own_entries.empty() && overlaps.empty()) return;
     for (FileFacts& facts : result_.files) {
       const auto identity = provenance::get_content_identity(*facts.file);
-      const auto own = own_entries.find(facts.file->url());
-      if (own != own_entries.end() &&
-          provenance::get_content_identity(own->second->file()) == identity) {
+      if (const auto own = own_entries.find(get_verdict_key(*facts.file));
+          own != own_entries.end()) {
         const proto::PendingFile& entry = *own->second;
         facts.is_acknowledged = entry.is_acknowledged();
         // The withdrawal of the absent file has said that this one is its correction.

@@ -379,6 +379,15 @@ class PartitionPlanner {
   void add_missed_entry(const std::string& message) {
     outcome_.pending_files.push_back(
         dataset::make_missed_input(request_.input_urls(0), listing_.files_hash, message));
+    // The operator has given these files up, so their refusal is no longer an error.
+    const auto is_given_up = [&](const PendingFile& entry) {
+      return entry.reason() == PendingFile::MISSED && entry.is_acknowledged() &&
+             entry.file().url() == request_.input_urls(0) &&
+             entry.listing_hash() == listing_.files_hash;
+    };
+    if (!target_.is_named && std::ranges::any_of(partition_.pending_files(), is_given_up)) {
+      plan_.refusal = {};
+    }
   }
 
   void plan_first_output() {

@@ -8,6 +8,7 @@
 #include "dataset/input_owner.h"
 #include "dataset/name_patterns.h"
 #include "dataset/partition_order.h"
+#include "sync/path_template.h"
 
 namespace rangesort::sync {
 namespace {
@@ -21,25 +22,71 @@ void erase_absolute_patterns(Strings& patterns) {
   patterns.erase(std::remove_if(patterns.begin(), patterns.end(), is_absolute), patterns.end());
 }
 
-// A partition that was only reported as missed has the format of the newest other of its series.
-proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
-                                      const proto::Partition& partition) {
-  proto::JobRequest request;
-  for (const proto::Partition* const other : dataset::list_ordered_partitions(snapshot)) {
-    if (other->series() == partition.series() && other->request().record_size() != 0 &&
-        (request.record_size() == 0 || !other->outputs().empty())) {
-      request = other->request();
+void keep_common_patterns(const Strings& others, Strings& patterns) {
+  const auto is_own = [&](const std::string& pattern) {
+    return std::ranges::count(others, pattern) == 0;
+  };
+  patterns.erase(std::remove_if(patterns.begin(), patterns.end(), is_own), patterns.end());
+}
+
+// Adds what the templates that have given `model` its inputs give `partition`. Those with which
+// `model` has started are separate for `partition` too.
+void add_template_inputs(const proto::DatasetSettings& settings, const proto::Partition& model,
+                         const proto::Partition& partition, Strings& urls,
+                         std::set<std::string>& original_urls) {
+  for (const proto::InputTemplate& recorded : settings.input_templates()) {
+    const Result<PathTemplate> input = PathTemplate::parse("--input", recorded.text());
+    if (recorded.series() != partition.series() || partition.key().empty() || !input.ok()) continue;
+    const Result<std::string> model_url = input->format_path(model.key());
+    const Result<std::string> url = input->format_path(partition.key());
+    if (!model_url.ok() || !url.ok() ||
+        std::ranges::count(model.request().input_urls(), *model_url) == 0) {
+      continue;
     }
+    if (std::ranges::count(urls, *url) == 0) *urls.Add() = *url;
+    if (std::ranges::count(model.original_input_urls(), *model_url) > 0) original_urls.insert(*url);
   }
+}
+
+// A partition that was only reported as missed has the format and the templates of the newest other
+// of its series. If it has files, it gets the patterns that all others have, as configured ones.
+proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
+                                      const proto::Partition& partition,
+                                      std::set<std::string>& original_urls) {
+  std::vector<const proto::Partition*> others = dataset::list_ordered_partitions(snapshot);
+  std::erase_if(others, [&](const proto::Partition* other) {
+    return other->series() != partition.series() || other->request().record_size() == 0;
+  });
+  if (others.empty()) return {};
+  proto::JobRequest request = others.back()->request();
   request.clear_input_urls();
   request.clear_prefix_urls();
   request.clear_expected_record_count();
-  request.mutable_input_options()->clear_overlap_patterns();
-  erase_absolute_patterns(*request.mutable_input_options()->mutable_exclude_patterns());
-  for (const proto::PendingFile& entry : partition.pending_files()) {
-    if (entry.reason() == proto::PendingFile::MISSED) request.add_input_urls(entry.file().url());
+  proto::InputOptions& options = *request.mutable_input_options();
+  options.clear_overlap_patterns();
+  if (options.duplicate_files() == proto::DUPLICATES_KEEP) options.clear_duplicate_files();
+  for (const proto::Partition* const other : others) {
+    const proto::InputOptions& other_options = other->request().input_options();
+    keep_common_patterns(other_options.exclude_patterns(), *options.mutable_exclude_patterns());
+    keep_common_patterns(other_options.include_patterns(), *options.mutable_include_patterns());
   }
+  for (const proto::PendingFile& entry : partition.pending_files()) {
+    if (entry.reason() != proto::PendingFile::MISSED) continue;
+    request.add_input_urls(entry.file().url());
+    if (entry.is_absent()) options.clear_exclude_patterns();
+  }
+  add_template_inputs(snapshot.settings(), *others.back(), partition, *request.mutable_input_urls(),
+                      original_urls);
   return request;
+}
+
+// Such an entry shows that a later command than the recorded one lacked --duplicate-files keep.
+bool has_pending_copy(const proto::Partition& partition) {
+  return std::ranges::any_of(partition.pending_files(), [](const proto::PendingFile& entry) {
+    return entry.reason() == proto::PendingFile::OVERLAPPING ||
+           entry.reason() == proto::PendingFile::ORPHANED ||
+           entry.reason() == proto::PendingFile::CLAIMED;
+  });
 }
 
 Status add_declarations(const SyncOptions& options, PartitionTarget& target) {
@@ -96,8 +143,14 @@ PartitionTarget make_recorded_target(const proto::DatasetSnapshot& snapshot,
                          .series = partition.series(),
                          .has_own_sources = partition.has_own_sources(),
                          .request = partition.request()};
-  if (target.request.record_size() == 0) target.request = make_missed_request(snapshot, partition);
+  if (target.request.record_size() == 0) {
+    target.request = make_missed_request(snapshot, partition, target.named_input_urls);
+  }
   erase_absolute_patterns(*target.request.mutable_input_options()->mutable_overlap_patterns());
+  if (target.request.input_options().duplicate_files() == proto::DUPLICATES_KEEP &&
+      has_pending_copy(partition)) {
+    target.request.mutable_input_options()->clear_duplicate_files();
+  }
   target.key = partition.key();
   target.name_template = partition.name_template();
   target.foreign_input_urls = dataset::list_foreign_inputs(snapshot, partition);
