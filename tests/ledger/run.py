@@ -7,6 +7,7 @@ import argparse
 import concurrent.futures
 import functools
 import multiprocessing
+import signal
 import sys
 import tempfile
 import traceback
@@ -59,6 +60,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> int:
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that MinIO is stopped.
     seeds_by_kind: dict[str, list[int]] = {}
     with (tempfile.TemporaryDirectory() as directory, MinioServer(Path(directory)) as server,
           concurrent.futures.ProcessPoolExecutor(
