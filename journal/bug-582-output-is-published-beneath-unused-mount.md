@@ -23,3 +23,5 @@ A path below an entry of `/etc/fstab` that is not mounted is unavailable, whatev
 | Right result | Wait | Publish |
 
 The only default that covers A refuses every new output directory.
+
+The expected failure is in `tests/known_bugs/test_known_absent_mounts.py`.

@@ -70,8 +70,9 @@ def test_store_is_recognized_behind_a_proxy_that_replaces_its_name(cluster, mini
     storage = cluster.storage
     storage.client.put_bucket_versioning(Bucket=storage.bucket,
                                          VersioningConfiguration={"Status": "Enabled"})
-    rule = insert_s3_proxy(cluster, minio_server).add_rule(r"^GET \S*\?versioning",
-                                                           itertools.repeat(replace_headers))
+    proxy = insert_s3_proxy(cluster, minio_server)
+    rule = proxy.add_rule(r"^GET \S*\?versioning", itertools.repeat(replace_headers))
+    proxy.add_rule("", itertools.repeat(replace_headers))
     cluster.start(1)
     tree = InputTree(cluster)
     tree.write_files("input/a.dat", "input/depot")
