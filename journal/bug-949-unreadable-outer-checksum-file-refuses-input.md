@@ -1,19 +1,27 @@
 # Bug 949: unreadable outer checksum file refuses input
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Search for checksum files
-
-Known issue: An unreadable `SHA256SUMS` in any directory above the input refuses the job with only `Permission denied` or `AccessDenied`; pass `--exclude` with its path.
-
 Found by a model tester of the fixes. Release 2.0 sorts the input, so it is a regression of the fixes of bugs 600 and 601. On MinIO it showed with a usual policy: `s3:ListBucket` on the bucket, `s3:GetObject` only below `team/`, and another team's `SHA256SUMS` at the bucket's root. Every job and sync below `team/` is then refused.
+
+## Symptom
+
+Another user's unreadable `SHA256SUMS` above the input refused the job with a bare `Permission denied`.
 
 ## Cause
 
-`apply_lists` (`src/input/checksum_files.cc`) skips an outer file only if it was read, and otherwise adds the raw storage error, without a cause or advice. `DirectorySearch::add_results` (`src/input/checksum_search.cc`) tolerates a denied listing of an outer directory, since a permission that is limited to the input is usual, but the same does not hold for a denied read there.
+The storage error was reported without its cause or a way out.
+
+## Fix
+
+The error says that the checksum file may list the input, and prints the `--exclude` that skips it. The refusal stays: the file is known to exist, and its name claims the whole directory. Skipping it would take a denial for an absence, as in [bug 600](bug-600-unreadable-checksum-file-is-ignored.md).
+
+## Cost
+
+Input below such a file needs that option.
 
 ## Tests
 
-- `tests/reproductions/regressions/bug_949_unreadable_outer_checksum_file_refuses_input.py`
+The script, and `test_forbidden_checksum_file_above_the_input_can_be_excluded_as_advised` in `tests/integration/test_input_checksums.py`.
