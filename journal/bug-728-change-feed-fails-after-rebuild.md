@@ -20,7 +20,7 @@ From a tagged version it requires only the outputs that it reads. If one of thos
 
 ## Cost
 
-None. The feed still fails if the records to delete exist nowhere: the correction preceded the deletion or came with the rebuild, or vacuum has deleted the rebuilt output, which the tag does not protect.
+None. The feed still fails if the records to delete exist nowhere: the correction preceded the deletion or came with the rebuild.
 
 ## Tests
 

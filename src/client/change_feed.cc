@@ -51,9 +51,17 @@ const proto::Partition& get_partition(const OutputSelection& selection, const st
 }
 
 Status select_changed_outputs(OutputSelection& earlier, const proto::Partition& partition) {
-  for (const dataset::ChangedOutput& changed :
-       dataset::list_changed_outputs(get_partition(earlier, partition.name()), partition)) {
+  const proto::Partition& former = get_partition(earlier, partition.name());
+  for (const dataset::ChangedOutput& changed : dataset::list_changed_outputs(former, partition)) {
     RS_RETURN_IF_ERROR(earlier.select_path(changed.entry->path()).status());
+    if (dataset::find_live_output(partition, changed.entry->path()) != nullptr) continue;
+    // The log knows of a deletion only if the rebuild has reused the output's path.
+    const Status status = earlier
+                              .read_manifest({storage::join_url(earlier.get_log().get_root_url(),
+                                                                changed.entry->path()),
+                                              &former, changed.entry})
+                              .status();
+    RS_RETURN_IF_ERROR(earlier.explain_error(status));
   }
   return {};
 }
@@ -65,6 +73,7 @@ Result<const OutputSelection*> find_baseline(OutputSelection& earlier,
                                              std::deque<OutputSelection>& versions) {
   const Status status = select_changed_outputs(earlier, partition);
   if (status.ok()) return &earlier;
+  RS_RETURN_IF_ERROR(keep_outage(status));
   const proto::Partition& former = get_partition(earlier, partition.name());
   uint64_t version = earlier.get_snapshot().version();
   for (const proto::RetiredOutput& retired : partition.retired_outputs()) {

@@ -76,10 +76,6 @@ void apply_pending_change(const proto::PendingChange& change, uint64_t version,
   for (auto& [key, file] : files_by_key) *files.Add() = std::move(file);
 }
 
-bool is_in_version(const RetiredOutput& retired, uint64_t version) {
-  return retired.output().commit_version() <= version && version < retired.retire_version();
-}
-
 // Requires: `transaction` is no compaction, and its superseded outputs are live.
 bool supersedes_table(const proto::Partition& partition, const proto::Transaction& transaction,
                       const std::string& table_id) {
@@ -736,6 +732,10 @@ const proto::Retraction* find_retraction(const proto::Partition& partition,
 
 const proto::Tag* find_tag(const proto::DatasetSnapshot& snapshot, std::string_view name) {
   return find_element(snapshot.tags(), name, &proto::Tag::name);
+}
+
+bool is_in_version(const RetiredOutput& retired, uint64_t version) {
+  return retired.output().commit_version() <= version && version < retired.retire_version();
 }
 
 const proto::Tag* find_protecting_tag(const proto::DatasetSnapshot& snapshot,

@@ -46,6 +46,9 @@ const proto::DatasetOutput* find_live_output(const proto::Partition& partition,
 const proto::Retraction* find_retraction(const proto::Partition& partition,
                                          const proto::SourceId& source);
 const proto::Tag* find_tag(const proto::DatasetSnapshot& snapshot, std::string_view name);
+// Whether the output was live in `version`.
+bool is_in_version(const proto::RetiredOutput& retired, uint64_t version);
+
 const proto::Tag* find_protecting_tag(const proto::DatasetSnapshot& snapshot,
                                       const proto::RetiredOutput& retired);
 

@@ -21,7 +21,7 @@ namespace rangesort::dataset {
 namespace {
 
 using proto::RetiredOutput;
-using OutputPredicate = std::function<bool(const RetiredOutput&)>;
+using OutputPredicate = std::function<bool(const proto::Partition&, const RetiredOutput&)>;
 
 // Returns the changes that advance the selected outputs to the state after `state`.
 Changes advance_outputs(const proto::DatasetSnapshot& snapshot, RetiredOutput::State state,
@@ -32,13 +32,29 @@ Changes advance_outputs(const proto::DatasetSnapshot& snapshot, RetiredOutput::S
     auto& paths = state == RetiredOutput::RETAINED ? *vacuum.mutable_released_paths()
                                                    : *vacuum.mutable_deleted_paths();
     for (const RetiredOutput& retired : partition.retired_outputs()) {
-      if (retired.state() == state && is_selected(retired)) *paths.Add() = retired.output().path();
+      if (retired.state() == state && is_selected(partition, retired))
+        *paths.Add() = retired.output().path();
     }
     if (paths.empty()) continue;
     vacuum.set_partition(partition.name());
     *changes.emplace_back().mutable_vacuum() = std::move(vacuum);
   }
   return changes;
+}
+
+// Whether `retired` is of a rebuild that stands for a tagged version, from which an output was
+// deleted. A change feed from that tag compares with it.
+bool stands_for_tagged_output(const proto::DatasetSnapshot& snapshot,
+                              const proto::Partition& partition, const RetiredOutput& retired) {
+  return std::ranges::any_of(snapshot.tags(), [&](const proto::Tag& tag) {
+    uint64_t version = tag.version();
+    for (const RetiredOutput& other : partition.retired_outputs()) {
+      if (other.state() != RetiredOutput::RETAINED && is_in_version(other, version)) {
+        version = other.retire_version();
+      }
+    }
+    return is_in_version(retired, version);
+  });
 }
 
 // The manifest goes last, so that a repeat knows the files. Until then a reader finds files
@@ -104,9 +120,10 @@ Status append_to_full_disk(Log& log, const Log::ChangeBuilder& build_changes) {
 
 Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, bool is_dry_run) {
   const int64_t now_unix_ms = get_unix_ms();
-  const auto is_unneeded = [&](const RetiredOutput& retired) {
+  const auto is_unneeded = [&](const proto::Partition& partition, const RetiredOutput& retired) {
     return (retention_ms == 0 || retired.retire_unix_ms() + retention_ms <= now_unix_ms) &&
            find_protecting_tag(log.get_snapshot(), retired) == nullptr &&
+           !stands_for_tagged_output(log.get_snapshot(), partition, retired) &&
            !is_being_compacted(log.get_snapshot(), retired.output().path());
   };
   if (!is_dry_run) {
@@ -118,8 +135,8 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
   Status first_error;
   for (const proto::Partition& partition : log.get_snapshot().partitions()) {
     for (const RetiredOutput& retired : partition.retired_outputs()) {
-      const bool would_release =
-          is_dry_run && retired.state() == RetiredOutput::RETAINED && is_unneeded(retired);
+      const bool would_release = is_dry_run && retired.state() == RetiredOutput::RETAINED &&
+                                 is_unneeded(partition, retired);
       const bool is_released = retired.state() == RetiredOutput::RELEASED || would_release;
       if (!is_released && (is_dry_run || !may_have_returned(log, retired))) continue;
       const Result<bool> was_present = is_dry_run ? true : delete_output(log, retired.output());
@@ -129,9 +146,10 @@ Result<std::vector<std::string>> vacuum_outputs(Log& log, int64_t retention_ms, 
   }
   if (!is_dry_run) {
     RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) {
-      return advance_outputs(head, RetiredOutput::RELEASED, [&](const RetiredOutput& retired) {
-        return paths.contains(retired.output().path());
-      });
+      return advance_outputs(head, RetiredOutput::RELEASED,
+                             [&](const proto::Partition&, const RetiredOutput& retired) {
+                               return paths.contains(retired.output().path());
+                             });
     }));
     first_error.Update(delete_ended_leases(log));
     // They only take space, so a policy may keep them.
