@@ -1,18 +1,27 @@
 # Bug 945: empty later field of lines fails job
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Refusal of valid input
-
-Known issue: A job on `lines` fails if a text field of its key is empty in every line, also with the `--include` that the error advises.
-
 Found by a model tester of the fixes. Release 2.0 sorts this input (T13: an empty text field is the empty text), so it is a regression of the fixes of bugs 606 to 609.
+
+## Symptom
+
+A job on `lines` fails if a text field of its key is empty in every line, also with the `--include`
+that the error advises.
 
 ## Cause
 
 `LineFieldParser::parse_record` (`src/text/line_parser.cc`) now counts an empty field as absent. `find_files_without_key` (`src/scheduler/jobs/text_checks.cc`) refuses the file and advises `--include`, but the job-wide check in `check_text_input` ignores `is_included`, so no option sorts the input with this key. The advice fails in the same way for JSON Lines in which no file has the member.
+
+## Fix
+
+The job's check passes if `--include` names one of its files, and advises that option too.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -11,11 +11,19 @@
 namespace rangesort::cli {
 namespace {
 
+// Unlike that of a sync, its --expected-interval applies to every series.
+void apply_init_settings(const sync::SyncOptions& options, proto::DatasetSettings& settings) {
+  sync::apply_settings(options, settings);
+  if (!options.expected_interval_ms) return;
+  settings.set_expected_interval_ms(*options.expected_interval_ms);
+  settings.clear_series_intervals();
+}
+
 Status change_settings(const sync::SyncOptions& options, dataset::Log& log) {
   return log.append([&](const proto::DatasetSnapshot& head) -> Result<dataset::Changes> {
     dataset::Changes changes(1);
     proto::DatasetSettings& settings = *changes[0].mutable_configure() = head.settings();
-    sync::apply_settings(options, settings);
+    apply_init_settings(options, settings);
     if (settings.SerializeAsString() == head.settings().SerializeAsString()) changes.clear();
     return changes;
   });
@@ -62,7 +70,7 @@ void declare_init(OptionSet& set, CommandOptions& options) {
 
 Result<console::ExitStatus> run_init(const CommandOptions& options) {
   dataset::AdoptionOptions adoption;
-  sync::apply_settings(options.sync, adoption.settings);
+  apply_init_settings(options.sync, adoption.settings);
   for (const std::string& text : options.dataset.expired_urls) {
     RS_ASSIGN_OR_RETURN(adoption.expired_urls.emplace_back(),
                         client::resolve_url_option("--expired", text));

@@ -1,5 +1,6 @@
 #include "dataset/input_owner.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "dataset/partition_order.h"
@@ -28,12 +29,18 @@ bool is_later(const proto::Partition& left, const proto::Partition& right) {
 
 // A partition that is only prepared takes no input from the one that is sorted before it.
 bool has_started(const proto::DatasetSnapshot& snapshot, const proto::Partition& partition) {
-  return !partition.outputs().empty() || !partition.tables().empty() ||
-         !partition.pending_files().empty() ||
-         find_open_transaction(snapshot, partition.name()) != nullptr;
+  return has_had_files(partition) || find_open_transaction(snapshot, partition.name()) != nullptr;
 }
 
 }  // namespace
+
+bool has_had_files(const proto::Partition& partition) {
+  const auto is_absence = [](const proto::PendingFile& entry) {
+    return entry.reason() == proto::PendingFile::MISSED && entry.is_absent();
+  };
+  return !partition.outputs().empty() || !partition.tables().empty() ||
+         !std::ranges::all_of(partition.pending_files(), is_absence);
+}
 
 InputOwners::InputOwners(const proto::DatasetSnapshot& snapshot) {
   for (const proto::Partition& partition : snapshot.partitions()) {

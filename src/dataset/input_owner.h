@@ -12,6 +12,10 @@
 
 namespace rangesort::dataset {
 
+// Whether any file of `partition` was sorted or found. A command may have declared it with a
+// mistyped date, so until then it decides nothing about other partitions.
+bool has_had_files(const proto::Partition& partition);
+
 // An input that several partitions of a series have recorded, such as a directory without a date,
 // belongs to the one with the last date, or without dates to the one that was sorted last.
 class InputOwners {

@@ -284,6 +284,9 @@ class DatasetSync {
     RS_ASSIGN_OR_RETURN(const auto mounts, list_input_mounts(options_, targets_));
     const auto update_settings = [&](proto::DatasetSettings settings) {
       apply_settings(options_, settings);
+      if (options_.expected_interval_ms) {
+        record_series_interval(series_, *options_.expected_interval_ms, settings);
+      }
       record_templates(series_, current_templates_, settings);
       for (const proto::MountPoint& mount : mounts) {
         if (std::ranges::count(settings.input_mounts(), mount.path(), &proto::MountPoint::path) ==
@@ -475,8 +478,6 @@ void apply_settings(const SyncOptions& options, proto::DatasetSettings& settings
     settings.set_correction_method(*options.correction_method);
     settings.set_allows_retractions(true);
   }
-  if (options.expected_interval_ms)
-    settings.set_expected_interval_ms(*options.expected_interval_ms);
   if (options.retention_ms) settings.set_retention_ms(*options.retention_ms);
   auto& mounts = *settings.mutable_input_mounts();
   mounts.erase(std::remove_if(mounts.begin(), mounts.end(),

@@ -81,10 +81,12 @@ class CandidateFinder {
                              .partition = &partition,
                              .target = {partition.name()}});
       if (partition.precedes_start()) continue;
-      add_first_key(member.key);
       if (!partition.tables().empty()) found_.last_sorted_key = member.key;
       if (member.is_adopted)
         found_.last_adopted_keys[dataset::remove_digits(member.key)] = member.key;
+    }
+    for (const SeriesMember& member : list_started_members(snapshot_, series_)) {
+      if (!member.partition->precedes_start()) add_first_key(member.key);
     }
     for (const std::string& name : snapshot_.settings().first_nights()) {
       add_first_key(match_partition_name(options_, name).value_or(""));

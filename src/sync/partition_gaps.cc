@@ -42,7 +42,26 @@ Status add_gap(const SyncOptions& options, const proto::DatasetSnapshot& snapsho
   return {};
 }
 
+int64_t find_expected_interval_ms(const proto::DatasetSettings& settings,
+                                  const std::string& series) {
+  const auto& intervals = settings.series_intervals();
+  const auto own = std::ranges::find(intervals, series, &proto::SeriesInterval::series);
+  if (own != intervals.end()) return own->interval_ms();
+  return intervals.empty() ? settings.expected_interval_ms() : settings.default_interval_ms();
+}
+
 }  // namespace
+
+void record_series_interval(const std::string& series, int64_t interval_ms,
+                            proto::DatasetSettings& settings) {
+  auto& intervals = *settings.mutable_series_intervals();
+  if (intervals.empty()) settings.set_default_interval_ms(settings.expected_interval_ms());
+  const auto own = std::ranges::find(intervals, series, &proto::SeriesInterval::series);
+  proto::SeriesInterval& interval = own != intervals.end() ? *own : *intervals.Add();
+  interval.set_series(series);
+  interval.set_interval_ms(interval_ms);
+  settings.set_expected_interval_ms(interval_ms);
+}
 
 int64_t count_days_between(const std::string& first_key, const std::string& last_key) {
   return parse_day(last_key) - parse_day(first_key);
@@ -67,9 +86,10 @@ Result<std::string> format_expected_input(const SyncOptions& options, const std:
 Result<dataset::Changes> make_gap_changes(const SyncOptions& options,
                                           const proto::DatasetSnapshot& snapshot,
                                           const Series& series) {
-  const int64_t interval_ms = std::max(snapshot.settings().expected_interval_ms(), kDayMs);
+  const int64_t interval_ms =
+      std::max(find_expected_interval_ms(snapshot.settings(), series.id), kDayMs);
   // A command that has found no files may have had the wrong date.
-  std::span<const SeriesMember> members = series.members;
+  std::span<const SeriesMember> members = list_started_members(snapshot, series);
   while (!members.empty() && members.back().partition->outputs().empty()) {
     members = members.first(members.size() - 1);
   }

@@ -14,6 +14,10 @@ namespace rangesort::sync {
 // A date that is further from the previous partition is probably mistyped.
 inline constexpr int64_t kMaxGapDayCount = 366;
 
+// Declares the interval of one series. The others keep theirs.
+void record_series_interval(const std::string& series, int64_t interval_ms,
+                            proto::DatasetSettings& settings);
+
 // Requires: both are dates.
 int64_t count_days_between(const std::string& first_key, const std::string& last_key);
 

@@ -131,12 +131,20 @@ class TargetSelector {
     return {};
   }
 
+  // Whether it has neither a directory nor files, and only an earlier command has named it.
+  static bool is_only_declared(const Candidate& candidate) {
+    return candidate.partition != nullptr && !dataset::has_had_files(*candidate.partition) &&
+           candidate.input_texts.empty() && candidate.input_list_file.empty() &&
+           !candidate.target.is_named;
+  }
+
   void assign_primary() {
     const auto primary =
         std::find_if(candidates_.rbegin(), candidates_.rend(), [&](const Candidate& candidate) {
-          return options_.night ? candidate.key == found_.night_key
-                                : !candidate.target.is_preparation &&
-                                      !candidate.target.precedes_start && !candidate.is_stray;
+          return options_.night
+                     ? candidate.key == found_.night_key
+                     : !candidate.target.is_preparation && !candidate.target.precedes_start &&
+                           !candidate.is_stray && !is_only_declared(candidate);
         });
     if (primary == candidates_.rend()) return;
     primary->target.is_primary = true;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "dataset/adoption_series.h"
+#include "dataset/input_owner.h"
 #include "dataset/partition_order.h"
 #include "dataset/snapshot.h"
 #include "storage/url.h"
@@ -255,6 +256,18 @@ class SeriesFinder {
 };
 
 }  // namespace
+
+std::span<const SeriesMember> list_started_members(const proto::DatasetSnapshot& snapshot,
+                                                   const Series& series) {
+  const auto first = std::ranges::find_if(series.members, [&](const SeriesMember& member) {
+    const proto::Partition& partition = *member.partition;
+    return dataset::is_date_key(member.key) && !partition.precedes_start() &&
+           (dataset::has_had_files(partition) || member.is_adopted ||
+            dataset::find_open_transaction(snapshot, partition.name()) != nullptr ||
+            std::ranges::count(snapshot.settings().first_nights(), partition.name()) > 0);
+  });
+  return {first == series.members.end() ? series.members.begin() : first, series.members.end()};
+}
 
 Result<Series> find_series(const SyncOptions& options, const proto::DatasetSnapshot& snapshot) {
   RS_ASSIGN_OR_RETURN(CommandInputs inputs, CommandInputs::create(options));

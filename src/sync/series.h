@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,11 @@ struct Series {
   PathTemplate name_template;         // Likewise, with the leading zeros of the members' names.
   std::vector<SeriesMember> members;  // In order of their keys.
 };
+
+// Returns the members without the earliest ones that only a failed command has declared. If no
+// other would remain, returns all.
+std::span<const SeriesMember> list_started_members(const proto::DatasetSnapshot& snapshot,
+                                                   const Series& series);
 
 // A partition is a member if --output formats its recorded key to its name. For a partition without
 // a key, its name and its recorded inputs supply one. Reads no file.

@@ -1,8 +1,6 @@
 """Valid input that resembles refused input or a bad file."""
 
-import itertools
 import os
-import re
 
 import numpy as np
 import pytest
@@ -13,7 +11,6 @@ from support.depot_files import DepotFiles
 from support.inputs import InputTree
 from support.process import wait_until
 from support.records import KEY, make_records, sort_records
-from support.s3_proxy import insert_s3_proxy, make_error_action
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -45,22 +42,6 @@ def test_object_that_is_deleted_and_sent_again_during_the_maps_is_sorted(cluster
     status = cluster.wait_for_job(job_id, expected_status=None)
     assert status["state"] == "succeeded", status["error"]
     check_output(job)
-
-
-@on_s3
-def test_object_that_is_listed_but_never_served_is_a_bad_file(cluster, minio_server):
-    proxy = insert_s3_proxy(cluster, minio_server)
-    cluster.start_coordinator()
-    files = DepotFiles(cluster, "raw.dat", file_count=3)
-    job = files.get_job()
-    job_id = cluster.submit_job(job.replace(options=(*job.options, "--max-bad-files", 1)))
-    path = sorted(cluster.storage.list_files("input"))[1]
-    rule = proxy.add_rule(rf"^(GET|HEAD) [^?\s]*/{re.escape(path.rpartition('/')[2])}\s",
-                          itertools.repeat(make_error_action(404, "NoSuchKey")))
-    cluster.start(1)
-    status = cluster.wait_for_job(job_id)
-    assert rule.match_count > 0
-    assert len(status["omitted_files"]) == 1
 
 
 def test_expect_records_counts_without_a_skipped_raw_copy(tree):

@@ -135,9 +135,10 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
         }
       });
   // A dataset's job may have only a few late records. An earlier output has shown that its key is
-  // right, whether it is merged or mapped. Release 2.0 marked only the merged ones.
+  // right, whether it is merged or mapped. Release 2.0 marked only the merged ones. With --include,
+  // the user has confirmed it.
   const auto has_job_key = [](const proto::InputFile& file) {
-    return file.has_job_key() || file.has_sorted_range();
+    return file.has_job_key() || file.has_sorted_range() || file.is_included();
   };
   const proto::PinnedInputs inputs(job);
   if (error || counts.record_count() == 0 || request.has_dataset() ||
@@ -148,7 +149,8 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
   const size_t field_index = std::countr_one(present_field_mask);
   if (field_index >= format.key.size()) return std::nullopt;
   return create_malformed_error(request.input_urls(0),
-                                describe_absent_field(format, field_index, counts.record_count()));
+                                describe_absent_field(format, field_index, counts.record_count()) +
+                                    input::advise_inclusion(inputs.get_file(0)));
 }
 
 }  // namespace rangesort::scheduler
