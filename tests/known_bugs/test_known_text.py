@@ -4,6 +4,7 @@ import json
 import random
 
 from support.known_bug import expect_bug, mark_known_bug
+from support.peak_memory import measure_peak_rss_bytes
 
 
 def sort_csv(cluster, rows, *options, expected_status=0):
@@ -40,3 +41,22 @@ def test_runs_store_a_text_key_once(cluster):
     status, _ = sort_csv(cluster, rows, "--key", "key")
     with expect_bug():
         assert status["shuffle_bytes"] < 1.2 * status["input_bytes"]
+
+
+@mark_known_bug(706)
+def test_read_counts_its_key_list_against_its_memory(cluster, storage):
+    sort_csv(cluster, [b"a,1\n"], "--key", "key")
+    storage.write_file("keys", b"".join(b"%020d\n" % index for index in range(1_000_000)))
+    peak_bytes = measure_peak_rss_bytes(cluster, "read", storage.get_url("output"), "--key-list",
+                                        storage.get_url("keys"), "--memory", "32MiB")
+    with expect_bug():
+        assert peak_bytes <= (32 + 32) << 20
+
+
+@mark_known_bug(698)
+def test_distinct_records_of_one_key_give_balanced_ranges(cluster, storage):
+    sort_csv(cluster, [b"a,%06d\n" % index for index in range(100_000)], "--key", "key",
+             "--duplicate-records", "skip", "--ranges", 2)
+    sizes = [path.stat().st_size for path in storage.root.glob("output/part-*")]
+    with expect_bug():
+        assert max(sizes) <= 1.1 * sum(sizes) / 2
