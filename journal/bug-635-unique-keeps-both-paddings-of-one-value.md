@@ -20,7 +20,7 @@ A job or read fails if two consecutive groups first differ only in the padding o
 
 ## Cost
 
-One comparison for each record. False refusals: none among 512 binary ids at intervals of 0x20; ids whose bytes are all 0x20 or above can be refused, and need `:exact` or `uint-be`. Release 2.0 cannot read an output that was sorted with `:exact`.
+One comparison for each record. False refusals: none among 512 binary ids at intervals of 0x20; random ids were refused until [bug 947](bug-947-unique-refuses-binary-ids.md) was fixed. Release 2.0 cannot read an output that was sorted with `:exact`.
 
 ## Tests
 

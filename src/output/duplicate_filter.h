@@ -42,7 +42,7 @@ class DuplicateFilter {
  private:
   bool start_group(std::string_view group);
 
-  const DuplicateRule rule_;
+  DuplicateRule rule_;
   const uint64_t seed_ = generate_random_number();
   bool has_group_ = false;
   // The current group: its start, and the fingerprint of one that is longer.

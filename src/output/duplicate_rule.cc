@@ -14,6 +14,7 @@ namespace rangesort::output {
 namespace {
 
 constexpr std::string_view kExactSuffix = ":exact";
+constexpr size_t kMaxSampledGroupCount = 4096;
 
 // Canonical names: those of the key's fields, and those in --unique.
 struct FieldNames {
@@ -87,16 +88,25 @@ sort::KeyGroups make_groups(const OutputFormat& format, size_t field_count) {
   return groups;
 }
 
-// Returns the text in a normalized value without its padding, or nothing if it is empty or binary.
+// Returns the text in a normalized value without its padding, or nothing if it is binary.
 std::optional<std::string> extract_text(std::string_view value, bool is_descending) {
   std::string text(value);
   for (char& byte : text) byte = is_descending ? ~byte : byte;
   text.resize(text.find_last_not_of({'\0', ' '}) + 1);
   const auto is_control = [](unsigned char byte) { return byte < ' '; };
-  return text.empty() || std::ranges::any_of(text, is_control) ? std::nullopt : std::optional(text);
+  return std::ranges::any_of(text, is_control) ? std::nullopt : std::optional(text);
 }
 
 }  // namespace
+
+void DuplicateRule::sample_group(std::string_view key) {
+  if (sampled_group_count == kMaxSampledGroupCount) return;
+  ++sampled_group_count;
+  for (PaddedField& field : padded_fields) {
+    const std::string_view value = key.substr(std::min(field.key_offset, key.size()), field.length);
+    field.binary_count += !extract_text(value, field.is_descending);
+  }
+}
 
 Status DuplicateRule::check_padding(std::string_view previous_key, std::string_view key) const {
   if (padded_fields.empty()) return {};
@@ -105,12 +115,13 @@ Status DuplicateRule::check_padding(std::string_view previous_key, std::string_v
   const size_t offset = byte - key.begin();
   for (const PaddedField& field : padded_fields) {
     if (offset < field.key_offset || offset >= field.key_offset + field.length ||
-        (*previous_byte ^ *byte) != ' ') {
+        (*previous_byte ^ *byte) != ' ' || field.binary_count * 16 > sampled_group_count) {
       continue;
     }
     const auto text = extract_text(key.substr(field.key_offset, field.length), field.is_descending);
-    if (!text || text != extract_text(previous_key.substr(field.key_offset, field.length),
-                                      field.is_descending)) {
+    if (!text || text->empty() ||
+        text != extract_text(previous_key.substr(field.key_offset, field.length),
+                             field.is_descending)) {
       continue;
     }
     return make_error(StatusCode::kInvalidArgument,

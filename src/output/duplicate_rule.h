@@ -36,15 +36,21 @@ struct DuplicateRule {
   // padding of a text. `read --key` takes them for one value, but they may be two binary ids.
   Status check_padding(std::string_view previous_key, std::string_view key) const;
 
+  // Notes which padded fields are binary in the normalized key of a further group. check_padding
+  // ignores a field while over 1/16 of these are: a random byte is a control byte in 1/8 of cases.
+  void sample_group(std::string_view key);
+
   // A field of fixed width that may hold a padded text, and lacks the suffix `:exact`.
   struct PaddedField {
     std::string name;
     size_t key_offset = 0;
     size_t length = 0;
     bool is_descending = false;
+    size_t binary_count = 0;
   };
 
   std::vector<PaddedField> padded_fields;
+  size_t sampled_group_count = 0;
   proto::Deduplication options;  // Canonical: equal for all spellings.
   sort::KeyGroups groups;
   Keep keep = Keep::kFirst;

@@ -325,6 +325,10 @@ def test_text_with_two_paddings_is_refused_unless_it_is_exact(cluster, storage, 
             **arguments)
 
     text_ids = [b"AB  ", b"ABC ", b"AB\0\0", b"ABC "]
+    other_ids = [b"0\t0 ", b"Z\tZ ", *(b"%c%02d " % (byte, number) for byte in b"1B"
+                                       for number in range(40))]
+    assert "id:exact" in run_sort("dirty", text_ids + other_ids, "--unique", "depot,id", "--ranges",
+                                  1, expected_status=1).stderr
     assert "id:exact" in run_sort("refused", text_ids, "--unique", "depot,id",
                                   expected_status=1).stderr
     run_sort("exact", text_ids, "--unique", "depot,id:exact")

@@ -4,6 +4,12 @@ namespace rangesort::scheduler {
 
 std::optional<std::string> verify_dropped_records(const proto::JobRecord& job,
                                                   const output::DuplicateRule& rule) {
+  output::DuplicateRule sampled_rule = rule;
+  for (const auto& [index, file] : job.accepted_files()) {
+    if (file.record_count() == 0) continue;
+    sampled_rule.sample_group(file.first_key());
+    sampled_rule.sample_group(file.last_key());
+  }
   const std::string* previous_key = nullptr;
   for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
     const proto::RangeFile& file = job.accepted_files().at(index);
@@ -21,7 +27,7 @@ std::optional<std::string> verify_dropped_records(const proto::JobRecord& job,
       return fmt::format("range_index={} may hold duplicates of the previous range", index);
     }
     if (previous_key != nullptr) {
-      const Status status = rule.check_padding(*previous_key, file.first_key());
+      const Status status = sampled_rule.check_padding(*previous_key, file.first_key());
       if (!status.ok()) return get_message(status);
     }
     previous_key = &file.last_key();
