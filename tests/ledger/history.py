@@ -11,11 +11,9 @@ from ledger.oracle import (CSV_HEADER, Content, File, Intent, Ledger, Night, Rec
 from ledger.settings import LAYOUTS, Settings
 from ledger.workspace import Result, Workspace
 from support.cluster import BINARY
-from support.known_bug import is_bug_open
 from support.releases import get_release_program
 
 ROOT_PATH = "out"
-FEED_AFTER_REBUILD_BUG = 910
 
 
 class History:
@@ -34,7 +32,6 @@ class History:
         self.read_cache: dict[tuple[str, str], Counter[Record]] = {}
         self.feed_total: Counter[Record] | None = None  # At the tag `billed`.
         self.may_refuse_feed = False  # Until the tag moves.
-        self.tolerated_bugs = set(filter(is_bug_open, [FEED_AFTER_REBUILD_BUG]))
         self.write_config(settings)
 
     def write_config(self, settings: Settings) -> None:
