@@ -22,4 +22,4 @@ Refuse a URL whose last source was replaced through another URL, with exit statu
 
 ## Tests
 
-In `tests/datasets/test_dataset_moved_input.py`: `test_withdrawal_of_a_former_url_is_refused_after_a_correction`.
+In `tests/datasets/test_dataset_moved_input.py`: `test_withdrawal_of_a_former_url_keeps_the_correction`.

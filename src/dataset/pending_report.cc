@@ -46,7 +46,9 @@ std::string_view describe_reason(PendingFile::Reason reason) {
     case PendingFile::DAMAGED:
       return "are outputs whose reads fail";
     case PendingFile::ORPHANED:
-      return "may be copies of files whose records do not count for this partition";
+      return "may be copies of files whose records do not count for this partition (if those "
+             "are in an output that the dataset has not adopted, name it or its merge in `dataset "
+             "init --expired`)";
     default:
       return "are pending";
   }

@@ -138,11 +138,16 @@ class Schedule:
     def deliver_file(self, day, content=None, is_bad=False, extension=None):
         tag = self.random.choice(NAME_TAGS.replace(self.excluded_tags[day], ""))
         extension = extension or self.random.choice(["dat", "dat.gz", "dat.zst"])
-        if is_bad and extension == "dat.zst":
-            extension = "dat.gz"  # A cut zstd block has no record that would confirm its repair.
         return self.write_file((day, f"{next(self.file_numbers):03}.{tag}.{extension}"),
                                self.contents.create_content() if content is None else content,
                                is_bad)
+
+    def repair_file(self, file):
+        """A cut zstd block has no record that would confirm the repair, so the operator does."""
+        url = self.dataset.get_file_url("/".join(file))
+        if url.endswith(".zst") and url in self.dataset.list_pending_urls():
+            self.dataset.run_command("acknowledge", "--file", url)
+        return self.write_file(file, self.model.files[file])
 
     def delete_file(self, file):
         self.dataset.delete_file("/".join(file))
@@ -181,7 +186,7 @@ class Schedule:
             return self.deliver_file(day, is_bad=kind == "bad")
         if kind == "repaired":
             file = self.choose_item(model.bad_files)
-            return file and self.write_file(file, model.files[file])
+            return file and self.repair_file(file)
         if kind == "resent":
             content = self.choose_settled_content()
             return content is not None and self.deliver_file(day, content)
@@ -206,7 +211,8 @@ class Schedule:
             content = self.earlier_contents.get(file)
         elif file := self.choose_item(single_files if kind == "corrected" else files):
             content = self.contents.create_content(
-                model.files[file] if kind == "corrected" else None)
+                model.files[file] if kind == "corrected" else None,
+                len(self.contents.records[model.files[file]]))
         if file:
             self.earlier_contents[file] = model.files[file]
             self.write_file(file, content)

@@ -431,7 +431,8 @@ def test_output_in_the_root_that_is_not_adopted_is_not_called_deleted(nights):
                               nights.cluster.run_command("read", holder_url).stdout)
     result = nights.run_nightly(DAYS[0], expected_status=4)
     report = result.stdout + result.stderr
-    assert "orphaned" in report and "was deleted" not in report
+    assert "has not adopted" in report and "was deleted" not in report
+    assert "dataset init --expired" in report
     nights.run_command("init", "--expired", holder_url)
     nights.run_nightly(DAYS[0])
     assert list_pending_reasons(nights) == {}

@@ -238,17 +238,24 @@ def test_nightly_command_reports_a_night_whose_moved_files_are_all_corrected(for
 
 
 @pytest.mark.all_storages
-def test_withdrawal_of_a_former_url_is_refused_after_a_correction(former, migrated):
-    path = f"{FIRST}/b.dat"
-    kept, records = sort_files(former, f"{FIRST}/a.dat", path)
-    former.declare_move(migrated)
-    former.delete_file(path)
-    migrated.deliver_file(path, records)
-    migrated.run_sync()
-    [corrected] = sort_files(migrated, path)
-    assert migrated.get_file_url(path) in former.withdraw_file(path, expected_status=2).stderr
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_withdrawal_of_a_former_url_keeps_the_correction(former, migrated, is_declared):
+    kept, records = sort_files(former, f"{FIRST}/a.dat", f"{FIRST}/b.dat")
+    dataset, path = (migrated, f"{FIRST}/b.dat") if is_declared else (former, f"{FIRST}/c.dat")
+    if is_declared:
+        former.declare_move(migrated)
+    former.delete_file(f"{FIRST}/b.dat")
+    dataset.deliver_file(path, records)
+    dataset.run_sync()
+    corrected = dataset.deliver_file(path)
+    dataset.run_sync(expected_status=0 if is_declared else 4)
+    if not is_declared:
+        run_step(dataset, path, "replace")
+    # The step has withdrawn that URL itself, and a repeated withdrawal succeeds.
+    result = former.withdraw_file(f"{FIRST}/b.dat", expected_status=2 if is_declared else 0)
+    assert not is_declared or dataset.get_file_url(path) in result.stderr
     former.check_records([kept, corrected])
-    migrated.withdraw_file(path)
+    dataset.withdraw_file(path)
     former.check_records([kept])
 
 

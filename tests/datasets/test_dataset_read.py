@@ -139,6 +139,9 @@ def test_shards_need_a_version_and_keep_it_during_a_correction(history, cluster)
         shards += read_shards(arguments, (2, 3))
         assert all(shards)
         check_sorted_content(b"".join(shards), history.parts)
+    earlier_selection = [root, "--as-of", history.first_version, "--shard-version", history.version]
+    for earlier, later in zip(read_shards(earlier_selection, range(4)), first_shards[0]):
+        assert all(earlier[offset:offset + 100] in later for offset in range(0, len(earlier), 100))
 
     history.check_failure([selections[0][0].partition("&")[0]], 2, "was replaced")
     history.vacuum_outputs()
