@@ -6,6 +6,8 @@ Class: broken promise
 
 Found in release 2.0 by the model tester "datasets".
 
+[Bug 971](bug-971-archived-alias-is-not-reported-after-change-of-scope.md) has the remainder.
+
 ## Symptom
 
 After a switch to `--identity-scope partition`, a night's earlier aliases are never sorted, even by a rebuild, so it stays incomplete with status 0.

@@ -6,6 +6,8 @@ Class: broken promise
 
 Found in release 2.0 by the model tester "operator".
 
+[Bug 970](bug-970-current-series-hides-overdue-one.md) has the remainder.
+
 ## Symptom
 
 If a partition's name sorts after the nights, the metric of the newest partition stops, and the critical overdue alert would fire for good.

@@ -6,6 +6,8 @@ Class: loss
 
 It is what release 2.0 left of [bug 57](bug-057-store-ignores-condition.md), as a model tester's review of the journal found.
 
+[Bug 968](bug-968-store-that-ignores-conditions-loses-confirmed-entry.md) has the remainder.
+
 ## Symptom
 
 If the newest log entry is replaced by a competing one, its confirmed change is gone and `read --strict` passes, since receipts have no checksum.

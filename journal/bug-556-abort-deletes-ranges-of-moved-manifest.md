@@ -13,3 +13,7 @@ A model tester that reviewed the journal, the manual and the developers' notes o
 ## Attempts
 
 On S3, a job that was stopped before its manifest, and one whose manifest a user moved away before the commit, leave the same objects, state and log. The first must be cleaned up, or each abort leaks an output. A record of the publication would have to follow it, and so has the same window. No command has confirmed that output, and its input files stay pending until a sync sorts them again.
+
+## Independent review
+
+The two histories are equal, but a fix need not separate them. Left to try: an abort keeps the range files of a job that has decided to commit, and `vacuum` deletes them after the retention. A manifest that returns in that time then still has its files.

@@ -27,6 +27,10 @@ Found in release 2.0 by the model tester "dataset-leads". It is what release 2.0
 
 A night had only `a.dat`. Now it has only `b.dat`, which shares no record with it. Either `a.dat` was archived and `b.dat` is late, or `b.dat` corrects every record. The files, their versions and the commands are the same in both.
 
+## Independent review
+
+The pair is valid: no evidence separates an archived file from one that is corrected in every record. Reporting both is safe, and release 1.3 did, so this is a choice of default. Left to try: report them under `--changed-files replace`, whose user expects corrections.
+
 ## Tests
 
 - `test_late_file_that_may_correct_a_deleted_one_is_pending` in `tests/datasets/test_dataset_verdicts.py`

@@ -6,6 +6,8 @@ Class: wrong answer
 
 Found in release 2.0 by the model tester "dataset-leads".
 
+[Bug 960](bug-960-grown-csv-copy-with-other-quoting-is-sorted-twice.md) has the remainder.
+
 ## Symptom
 
 A CSV file that is sent again with other quoting is sorted twice with status 0.

@@ -6,6 +6,8 @@ Class: wrong answer
 
 Found in release 2.0 by the model tester "dataset-leads". A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 also listed it.
 
+[Bug 961](bug-961-distant-copy-with-other-ends-is-sorted-twice.md) has the remainder.
+
 ## Symptom
 
 A grown or cut copy of a source that is over 31 partitions away is sorted again with status 0.

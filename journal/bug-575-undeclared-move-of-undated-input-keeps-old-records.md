@@ -6,6 +6,8 @@ Class: wrong answer
 
 A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 listed it.
 
+[Bug 962](bug-962-correction-that-moves-between-first-inputs-is-added.md) has the remainder.
+
 ## Symptom
 
 A file that moves between undated inputs without a declaration and is corrected stays in both contents, with status 0.

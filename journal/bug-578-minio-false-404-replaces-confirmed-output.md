@@ -22,6 +22,10 @@ In a store with MinIO's defaults, the listing and the 404 agree, and writes succ
 of a store in which the command of the first outage never ran, and for which going on is right. A new
 client has nothing else to ask. The other scripts below start such a store.
 
+## Independent review
+
+It holds for object requests. A client can also ask about the store's configuration, and need not detect the omission itself. Left to try: derive the write quorum from MinIO's `/minio/health/cluster` reply, and refuse a store whose quorum permits the omission. Whether that reply suffices was not tested.
+
 ## Tests
 
 - `tests/reproductions/core-leads/bug_578_store_of_start_host_survives_two_outages.py`

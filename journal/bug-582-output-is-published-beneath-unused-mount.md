@@ -25,3 +25,7 @@ A path below an entry of `/etc/fstab` that is not mounted is unavailable, whatev
 The only default that covers A refuses every new output directory.
 
 The expected failure is in `tests/known_bugs/test_known_absent_mounts.py`.
+
+## Independent review
+
+It holds in a container and for a mount by a script. A systemd mount unit is a readable file, like `/etc/fstab`. Left to try: read the `Where=` of enabled mount units. The record of [bug 552](bug-552-local-sync-commits-beneath-absent-mount.md) is kept for each user and host, so a local sync by another one has this bug too.

@@ -21,3 +21,7 @@ A new container with an empty `--state`, no saved id and only new workers sees e
 A model reviewer proposed that only a separate command create a state. That would close the bug, and was not built: the documented start of every release would stop working for a new cluster, a bug round adds no commands, and deployments that run the step before each start, as an init container does, would be where they are now. `--cluster-id ID` gives the same protection to whoever takes one step after the first start.
 
 The expected failure is in `tests/known_bugs/test_known_absent_mounts.py`.
+
+## Independent review
+
+It holds for a process without any record. Reading systemd's mount units, as proposed for bug 582, would narrow it. Only a declared first start would close it.

@@ -6,6 +6,8 @@ Class: loss
 
 It is what release 2.0 left of [bug 57](bug-057-store-ignores-condition.md), as a model tester's review of the journal found.
 
+[Bug 968](bug-968-store-that-ignores-conditions-loses-confirmed-entry.md) has the remainder.
+
 ## Symptom
 
 On a store that ignores `If-None-Match` at times, a delayed PUT replaced a manifest or the last state segment, and a confirmed job was lost silently. If a segment followed, the state was corrupt.

@@ -6,7 +6,7 @@ Class: wrong answer
 
 Cause: Search for checksum files
 
-Known issue: A checksum file is not applied if it arrives after the last map or before the repeat of a finished job, or if it is above the input and has an unrelated name or a directory that cannot be listed.
+Known issue: A checksum file is not applied if it arrives after the last map or before the repeat of a finished job, or if it is above the input and has an unrelated name, another host's absolute paths or a directory that cannot be listed.
 
 It is what release 2.0 left of [bug 350](bug-350-checksum-file-beside-a-glob.md), as a model tester's review of the journal found.
 

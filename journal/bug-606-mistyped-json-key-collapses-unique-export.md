@@ -6,6 +6,8 @@ Class: wrong answer
 
 Found in release 2.0 by the model tester "dataset-leads". A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 also listed it.
 
+[Bug 964](bug-964-misspelt-later-key-field-of-small-files-is-accepted.md) has the remainder.
+
 ## Symptom
 
 A mistyped JSON key in a dataset, or one file that spells the member differently, gives null keys

@@ -6,6 +6,8 @@ Class: wrong answer
 
 Found in release 2.0 by the model tester "input".
 
+[Bug 965](bug-965-merge-takes-next-delivery-for-a-repair.md) has the remainder.
+
 ## Symptom
 
 The advised merge of an output and its repaired file still lists that file as omitted, so `read --strict` and `verify` fail for good.

@@ -24,6 +24,10 @@ It was undone, because it refuses ordinary input. The manual has always said tha
 
 Not tried: a HEAD for the content type `application/x-directory`, which some programs give their markers. The script's marker has none.
 
+## Independent review
+
+It holds for the S3 requests that were tried. The content type is left to try, and covers only the programs that set it.
+
 ## Tests
 
 - `tests/reproductions/known/bug_631_empty_object_hides_directory_on_minio.py`

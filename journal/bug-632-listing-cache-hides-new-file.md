@@ -6,6 +6,8 @@ Class: wrong answer
 
 A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 listed it. It is what release 2.0 left of [bug 49](bug-049-caching-mount-hides-input.md).
 
+[Bug 967](bug-967-cache-outside-the-mount-table-hides-new-file.md) has the remainder.
+
 ## Symptom
 
 A cache of sshfs beneath unionfs hid a new file, which was left out with status 0. So could any daemon of the plain type `fuse`. On sshfs, `late_files` came from the cache.

@@ -22,6 +22,10 @@ Releases up to 1.2 publish with one conditional PUT, which nothing can abort. No
 
 Reporting no output would hide the loss of history B, so readers fail and name the missing file. They return no wrong record. Only an object at the manifest's key would fail the PUT, and a deleted output has none. Deleting the manifest again repairs it.
 
+## Independent review
+
+It holds: no later code runs. Since reads fail and return no record, the effect is a broken promise rather than a wrong total.
+
 ## Tests
 
 The expected failure in `tests/known_bugs/test_known_storage.py` delays the request of release 1.0, and requires that `read` fails without a record.

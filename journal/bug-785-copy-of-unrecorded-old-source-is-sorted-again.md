@@ -22,6 +22,10 @@ Release 1.0 recorded only a source's URL, size and modification time. A new file
 | Derive the checksum from the manifest's, less those of the other files | It works only if one source is absent, and an archived night lacks all. |
 | Search the adopted output for the new file's records | It decides the case of release 1.0, and is the fix left to try. The classification has only digests and no keys, and also runs in the coordinator's claim. |
 
+## Independent review
+
+The log cannot decide, but a program can: the adopted output has the records. The search that the table names is left to try. For the late copy of release 1.2 the argument holds.
+
 ## Tests
 
 - `test_copy_of_an_absent_source_of_release_1_0_is_not_sorted` in `tests/known_bugs/test_known_overlaps.py`, an expected failure

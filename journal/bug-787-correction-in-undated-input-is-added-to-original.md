@@ -6,6 +6,8 @@ Class: wrong answer
 
 Found in release 2.0 by the model tester "dataset-leads". A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 also listed it.
 
+[Bug 963](bug-963-correction-in-undated-input-is-added-without-option.md) has the remainder.
+
 ## Symptom
 
 In an undated input, a correction of all records under a name that an earlier night used is sorted beside its original with status 0.

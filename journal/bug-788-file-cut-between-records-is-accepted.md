@@ -19,3 +19,7 @@ A model tester that reviewed the journal, the manual and the developers' notes o
 | Right result | Refuse | Sort |
 
 Considered: refusing a size that is a multiple of 4 KiB, as buffered writers leave. It misses writers of whole records, and refuses every batch of 1,024 records of 100 bytes. Comparing with the neighbours' sizes refuses each small depot. Making `--require-checksums` the default refuses nearly all present input. This round only widened the evidence that is used: checksum files above the input, beside links, and Hadoop's.
+
+## Independent review
+
+It holds: the bytes and all metadata are equal, and no default can be right for both. No fix is left to try.

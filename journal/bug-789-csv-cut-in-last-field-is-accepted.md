@@ -15,7 +15,11 @@ Found in release 2.0 by the model tester "user".
 RFC 4180 lets the last record lack its terminator, and many producers write such files. A file that ends
 with `...,11` because it was cut has the bytes of a complete one whose last amount is 11. Refusing every
 unterminated file would refuse those producers. Refusing one whose neighbours are terminated would refuse
-one depot among others, every night. A checksum file, `--expect-records` or compression tells them apart.
+one depot among others, every night. A checksum file or compression tells them apart.
+
+## Independent review
+
+It holds for one file, unless the cut is inside quotes. `--expect-records` does not help, since the count is unchanged; the text above is corrected. Left to try: a dataset reports an unterminated file if the earlier deliveries under that name were all terminated.
 
 ## Tests
 

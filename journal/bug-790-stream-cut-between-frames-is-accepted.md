@@ -18,3 +18,7 @@ A model reviewer proposed two partial defaults, which use the neighbours. Neithe
 
 - Refusing a zstd file without a seek table if others in its directory have one. A directory that depots fill with different programs is ordinary, one seekable file would refuse all others, and each listing would read the end of every file. A delivery of one file is not covered.
 - Refusing a file that a checksum file does not list, if it lists the neighbours. That is every late file of a delivery with a `SHA256SUMS`, and every depot that sends no sidecar. `--require-checksums` is that rule, for those who can meet it.
+
+## Independent review
+
+It holds: both pairs are equal byte for byte. Left to try, for a lost seek table only: compare with the earlier deliveries under the same name in a dataset.

@@ -21,3 +21,7 @@ A final record of zeros is now refused ([bug 630](bug-630-upload-gap-is-sorted-o
 | Right result | Refuse | Sort |
 
 Refusing a last record with more final zeros than any of the first 655 would, by calculation, refuse up to one in 656 valid files with NUL-padded text, which is 76 a night at 50,000 files. It was not built.
+
+## Independent review
+
+It holds: extents have the granularity of a page, and the bytes are equal. No fix without false refusals is left to try.

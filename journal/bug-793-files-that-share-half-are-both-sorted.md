@@ -25,6 +25,10 @@ A shared block is an overlap unless both files start or both end with it. One of
 
 A refusal is the safe default, but would stop every job with a reference block or double scans, at any share that the samples show. Smaller blocks have too few samples.
 
+## Independent review
+
+It holds for scattered records and for a common start or end. It does not for a small block, which only the samples miss; the exact count of bug 792 would find that.
+
 ## Tests
 
 - `SharedBlockIsAnOverlapUnlessBothFilesStartOrEndWithIt` in `src/provenance/window_samples_test.cc`, and `tests/datasets/test_partial_copies.py`

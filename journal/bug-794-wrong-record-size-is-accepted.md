@@ -22,3 +22,7 @@ Divisors are now found in 85% of generated layouts ([bug 629](bug-629-default-re
 | A few records of another size | A few unlike records of 100 bytes |
 
 Cycles of record types are common, and their refusal was a bug of the first [framing test](framing-test.md). A true size above 1 KiB is not such a pair. Finding it needs up to 16 times the comparisons, 6 ms for each file, and has not been built.
+
+## Independent review
+
+It holds for the four pairs. The true size above 1 KiB is decidable at the stated cost, and is left to try.

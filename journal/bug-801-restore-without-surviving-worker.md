@@ -6,7 +6,7 @@ Class: wrong answer
 
 Cause: Restored coordinator state
 
-Known issue: If a state is restored without `--restored` and every worker was restarted too, a standalone job that was cancelled after the backup is published.
+Known issue: If a state is restored without `--restored` and every worker was restarted too, or a new worker finishes the job before an old one connects, a standalone job that was cancelled after the backup is published.
 
 This is what remains of bug 594, found by the developer who fixed it.
 
@@ -19,6 +19,10 @@ those of a coordinator that has crashed with a queued job, which must run.
 
 Workers could store the cancellations in scratch, at one `fsync` each. That would cover restarted
 workers, but no new ones.
+
+## Independent review
+
+Refuted. The histories are equal only because `cancel` records nothing outside the state. Left to try: it also writes a marker with the job's id and submission time beside the staging directory, and the publisher reads that. The output's storage is not restored with the state, so this covers new workers too. The marker would need a retention.
 
 ## Tests
 

@@ -6,6 +6,8 @@ Class: loss
 
 Found in release 2.0 by the model tester of the operator's tools.
 
+[Bug 969](bug-969-downgrade-deletes-source-columns-of-release-2.0.md) has the remainder.
+
 ## Symptom
 
 Releases 1.0 to 1.3 reported a night's output as unchanged, and deleted its `*.sources` objects. A night

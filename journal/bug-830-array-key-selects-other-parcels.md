@@ -20,6 +20,10 @@ A `bytes` value that is empty or has a control byte is no text, so the package p
 
 What remains is `b"ABC"`, which is both the binary id 0x41424300 and a text that depots pad in two ways. The package gets the same argument, layout and records in both cases. Matching only NUL bytes would silently lose the records of the documented second use. The dtype `V` would keep the bytes, but breaks comparisons with text in every existing program. `uint-be` and an explicit `dtype` avoid the ambiguity.
 
+## Independent review
+
+The argument is equal in both cases, but the package sees the records. Left to try: raise if a short `bytes` key matches both paddings, as `--unique` does since bug 635, and let `str` mean both. That makes the wrong answer an error.
+
 ## Tests
 
 - `tests/reproductions/clients/bug_830_array_key_selects_other_parcels.py`

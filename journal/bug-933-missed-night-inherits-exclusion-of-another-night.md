@@ -6,6 +6,8 @@ Class: wrong answer
 
 Found by a model tester of the fixes. Release 2.0 has no such step.
 
+[Bug 966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md) has the remainder.
+
 ## Symptom
 
 The printed step for a `missed` night gives it the newest night's own `--exclude`, so its file of that name is left out with status 0.

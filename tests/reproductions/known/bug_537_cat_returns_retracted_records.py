@@ -3,6 +3,7 @@
 The glob is that of release 1.3 for a night and its late outputs. The script vacuums first, so only
 live outputs match. The control syncs with `--corrections rebuild`.
 """
+# state: fixed
 
 import subprocess
 import time

@@ -1,0 +1,19 @@
+# Bug 971: archived alias is not reported after change of scope
+
+State: open
+
+Class: wrong answer
+
+Cause: Detection of overlapping files
+
+Known issue: After a switch to `--identity-scope partition`, a partition silently lacks the records of an earlier copy whose file has been archived.
+
+A model reviewer listed it as the remainder of [bug 514](bug-514-partition-scope-never-sorts-earlier-aliases.md). No fix was attempted.
+
+## What is left to try
+
+Give such an alias an `orphaned` entry too, which only an acknowledgement or the file's return ends.
+
+## Tests
+
+None. This entry rests on the fixer's description, and was not reproduced.

@@ -1,0 +1,55 @@
+"""Records that are absent from a result whose command has succeeded."""
+
+import shlex
+
+from support.datasets import Dataset
+from support.known_bug import expect_bug, mark_known_bug
+from support.nights import DAYS
+from support.pending_files import get_steps
+from support.records import KEY, RECORD_SIZE
+
+
+@mark_known_bug(964)
+def test_misspelt_later_key_field_of_a_small_file_drops_no_record(cluster, storage):
+    record_count = 99
+    storage.write_file(f"scans/{DAYS[0]}/a.jsonl", b"".join(
+        b'{"id":"P1","scan_time":%d}\n' % index for index in range(record_count)))
+    root = storage.get_url("sorted")
+    result = cluster.run_command("dataset", "sync", "--input", storage.get_url("scans/{partition}"),
+                                 "--output", root, "--key", "id,scanTime:int", "--workers", 1,
+                                 expected_status=None)
+    with expect_bug():
+        assert result.returncode != 0 or record_count == len(cluster.run_command(
+            "read", root, "--unique", "id,scanTime", "--strict").stdout.splitlines())
+
+
+@mark_known_bug(965)
+def test_merge_with_the_next_delivery_of_an_omitted_name_keeps_the_warning(cluster, storage):
+    inputs = Dataset(cluster)
+    options = ("--key", KEY, "--workers", 1)
+    inputs.deliver_file("a.dat")
+    inputs.deliver_file("b.dat", cut_bytes=1)
+    night_url, merged_url = storage.get_url("night"), storage.get_url("merged")
+    cluster.run_command("sort", "--input", storage.get_url("scans"), "--output", night_url,
+                        "--max-bad-files", 1, *options)
+    inputs.deliver_file("b.dat")
+    cluster.run_command("sort", "--input", night_url, inputs.get_file_url("b.dat"),
+                        "--output", merged_url, *options)
+    with expect_bug():
+        assert cluster.run_command("read", merged_url, "--strict", expected_status=None).returncode
+
+
+@mark_known_bug(966)
+def test_step_for_a_missed_night_inherits_no_exclusion_of_the_only_other_night(cluster):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    parts = [dataset.deliver_file(f"{DAYS[0]}/{name}.dat") for name in "ab"]
+    for name in "ab":
+        dataset.deliver_file(f"{DAYS[1]}/{name}.dat")
+    dataset.run_nightly(DAYS[1], "--exclude", "a.dat", expected_status=4)
+    for command in get_steps(dataset, DAYS[0])["add"]["commands"]:
+        cluster.run_command(*shlex.split(command)[1:], *dataset.get_cluster_options(),
+                            expected_status=None)
+    result = dataset.run_read("--partition", DAYS[0], "--strict", expected_status=None)
+    with expect_bug():
+        assert result.returncode != 0 or len(result.stdout) == sum(map(len, parts)) * RECORD_SIZE
