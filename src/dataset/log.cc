@@ -16,6 +16,7 @@
 #include "dataset/metadata_files.h"
 #include "dataset/receipts.h"
 #include "dataset/snapshot.h"
+#include "storage/hidden_object.h"
 #include "storage/object_storage.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -440,8 +441,11 @@ Result<bool> has_log(const std::string& root_url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(root_url));
   const Status status = storage->get_file_info(get_entry_url(root_url, 0)).status();
   RS_RETURN_IF_ERROR(storage::ignore_not_found(status));
-  if (!status.ok()) RS_RETURN_IF_ERROR(storage->check_not_hidden(get_entry_url(root_url, 0)));
-  return status.ok();
+  if (status.ok()) return true;
+  // A reader needs no listing. If that fails, its search for late outputs gives a warning.
+  Status check = storage->check_not_hidden(get_entry_url(root_url, 0));
+  if (storage::is_hidden_object_error(check)) return check;
+  return false;
 }
 
 std::string get_change_name(const proto::DatasetChange& change) {

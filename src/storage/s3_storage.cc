@@ -12,6 +12,7 @@
 #include "base/random_id.h"
 #include "base/random_number.h"
 #include "base/resource_limits.h"
+#include "storage/hidden_object.h"
 #include "storage/s3_creation.h"
 #include "storage/s3_probe.h"
 #include "storage/s3_put.h"
@@ -231,9 +232,10 @@ Status S3Storage::check_not_hidden(const std::string& url) {
   if (keys.empty() || keys.front().url != url) return {};
   const Status current = get_file_info(url).status();
   if (!absl::IsNotFound(current)) return keep_outage(current);
-  return make_storage_error(StatusCode::kUnavailable, url,
-                            "the store lists this object but answers 404 for it: too few of its "
-                            "drives are online");
+  return mark_hidden_object(
+      make_storage_error(StatusCode::kUnavailable, url,
+                         "the store lists this object but answers 404 for it: too few of its "
+                         "drives are online"));
 }
 
 Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,

@@ -13,7 +13,7 @@ from support.text_outputs import make_scans, sort_scans
 # Makes the calls of DuckDB. Returns the rows that each of FILTERS has read, or null if it is wrong.
 SCAN = """
 import itertools, pyarrow, pyarrow.dataset, rangesort
-table = rangesort.SortedOutput(URL).open_table(**ARGUMENTS)
+table = rangesort.SortedOutput(*rangesort.SortedOutput(URL).pinned_urls).open_table(**ARGUMENTS)
 everything = pyarrow.RecordBatchReader.from_stream(table).read_all()
 key = pyarrow.dataset.field(NAME)
 read_batches, row_counts = table._read_batches, []
