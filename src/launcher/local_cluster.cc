@@ -21,6 +21,7 @@
 #include "console/progress_display.h"
 #include "net/cluster_secret.h"
 #include "rpc/message_server.h"
+#include "storage/configured_mounts.h"
 #include "storage/url.h"
 #include "worker/scratch_directory.h"
 
@@ -77,6 +78,9 @@ Status create_local_directory(const std::string& path) {
 }
 
 Result<FileDescriptor> lock_cluster_directory(const std::string& directory) {
+  // A file beneath an absent mount would make its mount point look like a plain directory.
+  RS_ASSIGN_OR_RETURN(const auto mount_table, storage::read_mount_table());
+  RS_RETURN_IF_ERROR(storage::check_configured_mounts(directory, *mount_table));
   const std::string path = storage::join_url(directory, kLockFileName);
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT, 0600));
   struct stat attributes {};

@@ -16,6 +16,7 @@ namespace rangesort::storage {
 namespace {
 
 constexpr char kConfigurationPath[] = "/etc/fstab";
+constexpr char kScratchMarkerName[] = "worker_id";  // See worker/scratch_identity.h.
 // Every access of a path asks for the entries.
 constexpr std::chrono::seconds kMaxAge{1};
 
@@ -60,6 +61,11 @@ bool has_files(const std::string& path) {
       path, std::filesystem::directory_options::skip_permission_denied, error);
   for (; !error && entry != end(entry); entry.increment(error)) {
     if (!entry->is_directory(error)) return true;
+    // A worker's scratch needs no durable disk, and so proves nothing.
+    std::error_code ignored;
+    if (std::filesystem::exists(entry->path() / kScratchMarkerName, ignored)) {
+      entry.disable_recursion_pending();
+    }
   }
   return false;
 }
