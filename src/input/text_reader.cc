@@ -61,6 +61,7 @@ class TextReader final : public text::RecordSink {
 
   Status add_bad_record(std::string_view bytes, uint64_t offset,
                         const text::RecordDefect& defect) override {
+    if (options_.skips_bad_records) return {};
     proto::BadRecord record = make_bad_record(defect, offset);
     bool is_rejected = limits_.try_add_record(record, bytes.size());
     if (is_rejected && defect.may_join_records) {

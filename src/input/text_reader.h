@@ -62,6 +62,7 @@ struct TextReadOptions {
   DecompressionMemory memory;
   bool checks_hashes = false;         // As in ReadOptions.
   uint64_t max_bad_record_count = 0;  // In each extent.
+  bool skips_bad_records = false;     // Any number of them, without recording them.
   // Applies to new input that --include does not name; see text/ambiguous_records.h.
   bool refuses_ambiguous_records = false;
   // Where the first record of a part starts, in place of the guess.

@@ -11,6 +11,10 @@
 namespace rangesort::monitoring {
 namespace {
 
+// A message with one of these is about a record that --max-bad-records does not or no longer cover.
+constexpr const char* kFinalDefectTexts[] = {"; --max-bad-records", "pass --include",
+                                             "exceed max_bytes=", "exceeds max_record_bytes="};
+
 // Requires: `job` has failed or is prepared.
 std::string get_resumption_step(const proto::JobStatus& job) {
   if (job.phase() == proto::DONE) {
@@ -22,7 +26,10 @@ std::string get_resumption_step(const proto::JobStatus& job) {
     // Only the defect of a text record has a line and a column. No dataset rejects records.
     const auto has_bad_record = [](const proto::BadFile& file) {
       return absl::StrContains(file.message(), ": line=") &&
-             absl::StrContains(file.message(), " column=");
+             absl::StrContains(file.message(), " column=") &&
+             std::ranges::none_of(kFinalDefectTexts, [&](const char* text) {
+               return absl::StrContains(file.message(), text);
+             });
     };
     const bool may_reject =
         job.dataset_url().empty() && std::ranges::any_of(job.bad_files(), has_bad_record);

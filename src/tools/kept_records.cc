@@ -60,9 +60,9 @@ Status visit_file(const proto::InputFile& file, const output::OutputFormat& form
       storage::make_extent(file, 0, proto::is_compressed(file) ? 0 : file.size_bytes());
   if (format.is_text()) {
     RowForwarder forwarder(visit_row);
-    return input::read_text_extents(
-        extents, format.get_syntax(), {.max_bad_record_count = UINT64_MAX},
-        buffer.first(input::get_stream_buffer_bytes(buffer.size(), 1)), forwarder);
+    return input::read_text_extents(extents, format.get_syntax(), {.skips_bad_records = true},
+                                    buffer.first(input::get_stream_buffer_bytes(buffer.size(), 1)),
+                                    forwarder);
   }
   const auto add_records = [&](const input::RecordBlock& block) {
     return visit_chunk(format, block.records, visit_row);

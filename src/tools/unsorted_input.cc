@@ -35,7 +35,8 @@ std::set<std::string> list_divided_urls(const proto::JobRequest& request) {
   for (const std::string& url : output_urls) {
     const Result<output::Manifest> manifest = output::read_manifest(url);
     if (!manifest.ok()) continue;
-    add_input_urls(url, *manifest, urls);
+    // The search for late files has compared the output's own with their present versions.
+    if (url != request.output_url()) add_input_urls(url, *manifest, urls);
     const input::StandaloneOutput night{{url}, &*manifest};
     for (const auto& late : input::find_missing_late_outputs({&night, 1}).missing_outputs) {
       if (late.manifest) add_input_urls(late.url, *late.manifest, urls);
