@@ -158,6 +158,8 @@ Files select_pinned_files(const proto::JobRecord& job, Files files) {
   absl::flat_hash_set<std::string> urls;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& file : inputs.get_files()) urls.insert(file.url());
+  // A repaired file is no late one.
+  for (const proto::BadFile& file : job.provenance().bad_files()) urls.insert(file.url());
   std::erase_if(files, [&](const proto::InputFile* file) { return !urls.contains(file->url()); });
   return files;
 }

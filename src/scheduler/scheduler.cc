@@ -282,6 +282,7 @@ proto::JobRecord Scheduler::copy_pinned_inputs(const std::string& output_url) co
   *copy.mutable_packed_inputs() = job->packed_inputs();
   if (job->request().has_text_format()) {
     *copy.mutable_request()->mutable_text_format() = job->request().text_format();
+    *copy.mutable_provenance()->mutable_bad_files() = job->provenance().bad_files();
   }
   copy.set_state(job->state());
   copy.set_end_unix_ms(job->end_unix_ms());
