@@ -20,6 +20,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [deduplication](deduplication.md): `--unique` and `--duplicate-records`, and the proof that only duplicates were dropped.
 - [text-jobs](text-jobs.md): text formats through a job: headers, proved parts, rejected records and speed.
 - [record-framing](record-framing.md): detecting input that is not records.
+- [continued-jobs-equal-new-ones](continued-jobs-equal-new-ones.md): a continued job gives the result of a new one, whatever its plan.
+- [shared-blocks](shared-blocks.md): a shared block of records is an overlap.
 
 ## Datasets and their input
 
@@ -41,6 +43,10 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [month-benchmark](month-benchmark.md): the fixed costs of a sync, `--watch`, and the time to a late file in a month of 1.36 PB.
 - [month-profile](month-profile.md): the CPU time of a month and of a merge by process, and what the cost model assumes for both.
 - [dataset-job-cleanup](dataset-job-cleanup.md): the cleanup of a dataset's job.
+- [partition-keys-and-series](partition-keys-and-series.md): recorded keys, series, the owner of an input, and missed dates.
+- [dataset-declarations](dataset-declarations.md): a night's options are recorded before its work.
+- [dataset-verdicts](dataset-verdicts.md): verdicts belong to content, corrections need a sole holder, and the advised steps.
+- [dataset-stale-outputs](dataset-stale-outputs.md): outputs whose files are not their records.
 
 ## Sorting on one worker
 
@@ -103,6 +109,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [storage-errors](storage-errors.md): which errors to wait for.
 - [root-markers](root-markers.md): root markers.
 - [store-trust](store-trust.md): conditional writes without quorum, and other unreliable replies.
+- [minio-parity](minio-parity.md): a parity with which MinIO loses no confirmed object.
 
 ## Output and readers
 
@@ -114,6 +121,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [command-times](command-times.md): every command beside release 1.2; the pipe to Python, and 100,000 small files.
 - [measurements-2.0](measurements-2.0.md): other payloads, skewed keys, Spark and DuckDB.
 - [merged-reads](merged-reads.md): several outputs as one, and typed rows.
+- [pinned-selections](pinned-selections.md): what a pinned URL keeps of its selection.
 
 ## Operations
 
@@ -151,6 +159,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [contradictions](contradictions.md): statements of the manual of 1.2 that contradicted each other.
 - [measurements-1.1](measurements-1.1.md): the full tables up to release 1.1.
 - [measurements-before-2.0](measurements-before-2.0.md): the figures of 1.0 to 1.3 and of development commits, and the calibration of the cost model.
+- [ledger-test](ledger-test.md): an oracle that knows only deliveries and declarations, and expected failures that follow the journal.
+- [review-of-changed-tests](review-of-changed-tests.md): an independent review of the tests that the fixes of 2.0's bugs changed.
 
 ## Bugs
 
@@ -402,166 +412,166 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [408](bug-408-export-of-a-moved-dataset.md) | An export is not compared with its dataset after a move | fixed |
 | [435](bug-435-concurrent-commands-abort-each-other.md) | Two nightly commands abort each other's transactions | fixed |
 | [436](bug-436-run-lost-as-its-mount-returns.md) | A run is dropped as its mount returns | fixed |
-| [501](bug-501-acknowledged-change-is-applied-by-later-correction.md) | Acknowledged change is applied by later correction | open |
-| [502](bug-502-rebuild-accepts-refused-change.md) | Rebuild accepts refused change | open |
-| [503](bug-503-acknowledged-missed-night-hides-late-file.md) | Acknowledged missed night hides late file | open |
-| [504](bug-504-pending-overlap-is-sorted-after-31-nights.md) | Pending overlap is sorted after 31 nights | open |
-| [505](bug-505-acknowledged-copy-is-sorted-after-correction.md) | Acknowledged copy is sorted after correction | open |
-| [506](bug-506-advice-for-cut-copy-loses-or-doubles-records.md) | Advice for cut copy loses or doubles records | open |
-| [507](bug-507-acknowledging-nearest-missed-night-hides-earlier-ones.md) | Acknowledging nearest missed night hides earlier ones | open |
-| [508](bug-508-verify-fails-for-acknowledged-change.md) | Verify fails for acknowledged change | open |
-| [509](bug-509-withdrawal-of-a-night-removes-another-nights-file.md) | Withdrawal of a night removes another nights file | open |
-| [510](bug-510-copy-loses-its-records-after-second-correction.md) | Copy loses its records after second correction | open |
-| [511](bug-511-acknowledged-change-of-deleted-file-retracts-records.md) | Acknowledged change of deleted file retracts records | open |
-| [512](bug-512-correction-after-resend-keeps-old-records.md) | Correction after resend keeps old records | open |
-| [513](bug-513-withdrawal-of-copy-leaves-its-corrected-records.md) | Withdrawal of copy leaves its corrected records | open |
-| [514](bug-514-partition-scope-never-sorts-earlier-aliases.md) | Partition scope never sorts earlier aliases | open |
-| [515](bug-515-unpadded-month-gives-undated-input-to-older-night.md) | Unpadded month gives undated input to older night | open |
-| [516](bug-516-second-series-is-empty-if-first-template-matches-its-names.md) | Second series is empty if first template matches its names | open |
-| [517](bug-517-series-that-start-together-share-their-files.md) | Series that start together share their files | open |
-| [518](bug-518-expired-month-is-sorted-again.md) | Expired month is sorted again | open |
-| [519](bug-519-dataset-init-merges-two-series.md) | Dataset init merges two series | open |
-| [520](bug-520-nightly-after-backfill-sorts-resent-file-again.md) | Nightly after backfill sorts resent file again | open |
-| [521](bug-521-overlap-with-previous-night-is-missed-in-unpadded-layout.md) | Overlap with previous night is missed in unpadded layout | open |
-| [522](bug-522-keep-last-returns-older-night.md) | Keep last returns older night | open |
-| [523](bug-523-compressed-correction-becomes-new-partition.md) | Compressed correction becomes new partition | open |
-| [524](bug-524-year-placeholder-joins-partitions-of-two-years.md) | Year placeholder joins partitions of two years | open |
-| [525](bug-525-adopted-name-blocks-all-new-nights.md) | Adopted name blocks all new nights | open |
-| [526](bug-526-unpadded-month-forgets-separate-inputs.md) | Unpadded month forgets separate inputs | open |
-| [527](bug-527-overdue-metric-follows-last-name.md) | Overdue metric follows last name | open |
-| [528](bug-528-withdrawal-lists-the-reused-input-of-a-later-night.md) | Withdrawal lists the reused input of a later night | open |
-| [529](bug-529-nightly-ignores-late-file-after-input-move.md) | Nightly ignores late file after input move | open |
-| [530](bug-530-latest-link-takes-late-files-and-corrections.md) | Latest link takes late files and corrections | open |
-| [531](bug-531-correction-after-declared-rename-is-added-to-old-records.md) | Correction after declared rename is added to old records | open |
-| [532](bug-532-template-glob-takes-files-of-another-partition.md) | Template glob takes files of another partition | open |
-| [533](bug-533-backup-directory-is-sorted-as-a-partition.md) | Backup directory is sorted as a partition | open |
-| [534](bug-534-verify-fails-when-file-names-are-reused.md) | Verify fails when file names are reused | open |
-| [535](bug-535-vacuum-deletes-output-outside-the-root.md) | Vacuum deletes output outside the root | open |
-| [536](bug-536-vacuum-follows-link-in-leases.md) | Vacuum follows link in leases | open |
+| [501](bug-501-acknowledged-change-is-applied-by-later-correction.md) | Acknowledged change is applied by later correction | fixed |
+| [502](bug-502-rebuild-accepts-refused-change.md) | Rebuild accepts refused change | fixed |
+| [503](bug-503-acknowledged-missed-night-hides-late-file.md) | Acknowledged missed night hides late file | fixed |
+| [504](bug-504-pending-overlap-is-sorted-after-31-nights.md) | Pending overlap is sorted after 31 nights | fixed |
+| [505](bug-505-acknowledged-copy-is-sorted-after-correction.md) | Acknowledged copy is sorted after correction | fixed |
+| [506](bug-506-advice-for-cut-copy-loses-or-doubles-records.md) | Advice for cut copy loses or doubles records | fixed |
+| [507](bug-507-acknowledging-nearest-missed-night-hides-earlier-ones.md) | Acknowledging nearest missed night hides earlier ones | fixed |
+| [508](bug-508-verify-fails-for-acknowledged-change.md) | Verify fails for acknowledged change | fixed |
+| [509](bug-509-withdrawal-of-a-night-removes-another-nights-file.md) | Withdrawal of a night removes another nights file | fixed |
+| [510](bug-510-copy-loses-its-records-after-second-correction.md) | Copy loses its records after second correction | fixed |
+| [511](bug-511-acknowledged-change-of-deleted-file-retracts-records.md) | Acknowledged change of deleted file retracts records | fixed |
+| [512](bug-512-correction-after-resend-keeps-old-records.md) | Correction after resend keeps old records | fixed |
+| [513](bug-513-withdrawal-of-copy-leaves-its-corrected-records.md) | Withdrawal of copy leaves its corrected records | fixed |
+| [514](bug-514-partition-scope-never-sorts-earlier-aliases.md) | Partition scope never sorts earlier aliases | fixed |
+| [515](bug-515-unpadded-month-gives-undated-input-to-older-night.md) | Unpadded month gives undated input to older night | fixed |
+| [516](bug-516-second-series-is-empty-if-first-template-matches-its-names.md) | Second series is empty if first template matches its names | fixed |
+| [517](bug-517-series-that-start-together-share-their-files.md) | Series that start together share their files | fixed |
+| [518](bug-518-expired-month-is-sorted-again.md) | Expired month is sorted again | fixed |
+| [519](bug-519-dataset-init-merges-two-series.md) | Dataset init merges two series | fixed |
+| [520](bug-520-nightly-after-backfill-sorts-resent-file-again.md) | Nightly after backfill sorts resent file again | fixed |
+| [521](bug-521-overlap-with-previous-night-is-missed-in-unpadded-layout.md) | Overlap with previous night is missed in unpadded layout | fixed |
+| [522](bug-522-keep-last-returns-older-night.md) | Keep last returns older night | fixed |
+| [523](bug-523-compressed-correction-becomes-new-partition.md) | Compressed correction becomes new partition | fixed |
+| [524](bug-524-year-placeholder-joins-partitions-of-two-years.md) | Year placeholder joins partitions of two years | fixed |
+| [525](bug-525-adopted-name-blocks-all-new-nights.md) | Adopted name blocks all new nights | fixed |
+| [526](bug-526-unpadded-month-forgets-separate-inputs.md) | Unpadded month forgets separate inputs | fixed |
+| [527](bug-527-overdue-metric-follows-last-name.md) | Overdue metric follows last name | fixed |
+| [528](bug-528-withdrawal-lists-the-reused-input-of-a-later-night.md) | Withdrawal lists the reused input of a later night | fixed |
+| [529](bug-529-nightly-ignores-late-file-after-input-move.md) | Nightly ignores late file after input move | fixed |
+| [530](bug-530-latest-link-takes-late-files-and-corrections.md) | Latest link takes late files and corrections | fixed |
+| [531](bug-531-correction-after-declared-rename-is-added-to-old-records.md) | Correction after declared rename is added to old records | fixed |
+| [532](bug-532-template-glob-takes-files-of-another-partition.md) | Template glob takes files of another partition | fixed |
+| [533](bug-533-backup-directory-is-sorted-as-a-partition.md) | Backup directory is sorted as a partition | fixed |
+| [534](bug-534-verify-fails-when-file-names-are-reused.md) | Verify fails when file names are reused | fixed |
+| [535](bug-535-vacuum-deletes-output-outside-the-root.md) | Vacuum deletes output outside the root | fixed |
+| [536](bug-536-vacuum-follows-link-in-leases.md) | Vacuum follows link in leases | fixed |
 | [537](bug-537-cat-returns-retracted-records.md) | Cat returns retracted records | open |
-| [538](bug-538-output-of-downgrade-at-vacuumed-path-is-ignored.md) | Output of downgrade at vacuumed path is ignored | open |
-| [539](bug-539-vacuum-skips-outputs-of-absent-mount.md) | Vacuum skips outputs of absent mount | open |
-| [540](bug-540-power-loss-revives-vacuumed-output.md) | Power loss revives vacuumed output | open |
-| [541](bug-541-expire-of-a-month-ends-days-of-other-months.md) | Expire of a month ends days of other months | open |
-| [542](bug-542-dataset-glob-selects-other-partitions.md) | Dataset glob selects other partitions | open |
-| [543](bug-543-undelivered-night-is-reported-nowhere.md) | Undelivered night is reported nowhere | open |
-| [544](bug-544-export-omits-night-without-warning.md) | Export omits night without warning | open |
-| [545](bug-545-strict-export-omits-unadopted-night.md) | Strict export omits unadopted night | open |
-| [546](bug-546-strict-read-ignores-rejected-records.md) | Strict read ignores rejected records | open |
-| [547](bug-547-pinned-urls-lose-warning-of-expired-changes.md) | Pinned URLs lose warning of expired changes | open |
-| [548](bug-548-pinned-urls-drop-since.md) | Pinned URLs drop since | open |
-| [549](bug-549-night-of-acknowledged-files-is-complete.md) | Night of acknowledged files is complete | open |
-| [550](bug-550-refused-night-raises-no-alert.md) | Refused night raises no alert | open |
-| [551](bug-551-alerts-outlive-acknowledge-and-expire.md) | Alerts outlive acknowledge and expire | open |
-| [552](bug-552-local-sync-commits-beneath-absent-mount.md) | Local sync commits beneath absent mount | open |
-| [553](bug-553-repeated-command-confirms-unsynced-entry.md) | Repeated command confirms unsynced entry | open |
-| [554](bug-554-reader-returns-unsynced-version.md) | Reader returns unsynced version | open |
-| [555](bug-555-replaced-log-entry-is-not-detected.md) | Replaced log entry is not detected | open |
+| [538](bug-538-output-of-downgrade-at-vacuumed-path-is-ignored.md) | Output of downgrade at vacuumed path is ignored | fixed |
+| [539](bug-539-vacuum-skips-outputs-of-absent-mount.md) | Vacuum skips outputs of absent mount | fixed |
+| [540](bug-540-power-loss-revives-vacuumed-output.md) | Power loss revives vacuumed output | fixed |
+| [541](bug-541-expire-of-a-month-ends-days-of-other-months.md) | Expire of a month ends days of other months | fixed |
+| [542](bug-542-dataset-glob-selects-other-partitions.md) | Dataset glob selects other partitions | fixed |
+| [543](bug-543-undelivered-night-is-reported-nowhere.md) | Undelivered night is reported nowhere | fixed |
+| [544](bug-544-export-omits-night-without-warning.md) | Export omits night without warning | fixed |
+| [545](bug-545-strict-export-omits-unadopted-night.md) | Strict export omits unadopted night | fixed |
+| [546](bug-546-strict-read-ignores-rejected-records.md) | Strict read ignores rejected records | fixed |
+| [547](bug-547-pinned-urls-lose-warning-of-expired-changes.md) | Pinned URLs lose warning of expired changes | fixed |
+| [548](bug-548-pinned-urls-drop-since.md) | Pinned URLs drop since | fixed |
+| [549](bug-549-night-of-acknowledged-files-is-complete.md) | Night of acknowledged files is complete | fixed |
+| [550](bug-550-refused-night-raises-no-alert.md) | Refused night raises no alert | fixed |
+| [551](bug-551-alerts-outlive-acknowledge-and-expire.md) | Alerts outlive acknowledge and expire | fixed |
+| [552](bug-552-local-sync-commits-beneath-absent-mount.md) | Local sync commits beneath absent mount | fixed |
+| [553](bug-553-repeated-command-confirms-unsynced-entry.md) | Repeated command confirms unsynced entry | fixed |
+| [554](bug-554-reader-returns-unsynced-version.md) | Reader returns unsynced version | fixed |
+| [555](bug-555-replaced-log-entry-is-not-detected.md) | Replaced log entry is not detected | fixed |
 | [556](bug-556-abort-deletes-ranges-of-moved-manifest.md) | Abort deletes ranges of moved manifest | open |
-| [557](bug-557-next-night-publishes-night-refused-for-its-count.md) | Next night publishes night refused for its count | open |
-| [558](bug-558-declared-move-ends-recorded-exclusion.md) | Declared move ends recorded exclusion | open |
-| [559](bug-559-coordinator-outage-drops-exclusion-of-night.md) | Coordinator outage drops exclusion of night | open |
-| [560](bug-560-late-sorted-output-doubles-its-sources.md) | Late sorted output doubles its sources | open |
-| [561](bug-561-dataset-accepts-other-columns.md) | Dataset accepts other columns | open |
-| [562](bug-562-nightly-with-undated-input-breaks-root-reads.md) | Nightly with undated input breaks root reads | open |
-| [563](bug-563-first-file-with-extra-column-blocks-dataset.md) | First file with extra column blocks dataset | open |
-| [564](bug-564-sync-ignores-unreadable-output.md) | Sync ignores unreadable output | open |
-| [565](bug-565-sync-misses-flipped-bit-outside-its-sample.md) | Sync misses flipped bit outside its sample | open |
+| [557](bug-557-next-night-publishes-night-refused-for-its-count.md) | Next night publishes night refused for its count | fixed |
+| [558](bug-558-declared-move-ends-recorded-exclusion.md) | Declared move ends recorded exclusion | fixed |
+| [559](bug-559-coordinator-outage-drops-exclusion-of-night.md) | Coordinator outage drops exclusion of night | fixed |
+| [560](bug-560-late-sorted-output-doubles-its-sources.md) | Late sorted output doubles its sources | fixed |
+| [561](bug-561-dataset-accepts-other-columns.md) | Dataset accepts other columns | fixed |
+| [562](bug-562-nightly-with-undated-input-breaks-root-reads.md) | Nightly with undated input breaks root reads | fixed |
+| [563](bug-563-first-file-with-extra-column-blocks-dataset.md) | First file with extra column blocks dataset | fixed |
+| [564](bug-564-sync-ignores-unreadable-output.md) | Sync ignores unreadable output | fixed |
+| [565](bug-565-sync-misses-flipped-bit-outside-its-sample.md) | Sync misses flipped bit outside its sample | fixed |
 | [566](bug-566-renamed-correction-is-added-to-original.md) | Renamed correction is added to original | open |
-| [567](bug-567-reordering-correction-is-ignored-by-keep-last.md) | Reordering correction is ignored by keep last | open |
-| [568](bug-568-rebuild-correction-takes-two-versions.md) | Rebuild correction takes two versions | open |
-| [569](bug-569-csv-with-other-quoting-is-sorted-twice.md) | CSV with other quoting is sorted twice | open |
-| [570](bug-570-grown-copy-beyond-31-partitions-is-sorted-again.md) | Grown copy beyond 31 partitions is sorted again | open |
+| [567](bug-567-reordering-correction-is-ignored-by-keep-last.md) | Reordering correction is ignored by keep last | fixed |
+| [568](bug-568-rebuild-correction-takes-two-versions.md) | Rebuild correction takes two versions | fixed |
+| [569](bug-569-csv-with-other-quoting-is-sorted-twice.md) | CSV with other quoting is sorted twice | fixed |
+| [570](bug-570-grown-copy-beyond-31-partitions-is-sorted-again.md) | Grown copy beyond 31 partitions is sorted again | fixed |
 | [571](bug-571-grown-and-corrected-copy-is-sorted-again.md) | Grown and corrected copy is sorted again | open |
 | [572](bug-572-copy-of-source-with-few-samples-is-sorted-again.md) | Copy of source with few samples is sorted again | open |
-| [573](bug-573-unrelated-delivery-ends-omitted-entry.md) | Unrelated delivery ends omitted entry | open |
-| [574](bug-574-removed-late-file-leaves-no-trace.md) | Removed late file leaves no trace | open |
-| [575](bug-575-undeclared-move-of-undated-input-keeps-old-records.md) | Undeclared move of undated input keeps old records | open |
-| [576](bug-576-delivery-to-former-input-is-not-reported.md) | Delivery to former input is not reported | open |
+| [573](bug-573-unrelated-delivery-ends-omitted-entry.md) | Unrelated delivery ends omitted entry | fixed |
+| [574](bug-574-removed-late-file-leaves-no-trace.md) | Removed late file leaves no trace | fixed |
+| [575](bug-575-undeclared-move-of-undated-input-keeps-old-records.md) | Undeclared move of undated input keeps old records | fixed |
+| [576](bug-576-delivery-to-former-input-is-not-reported.md) | Delivery to former input is not reported | fixed |
 | [577](bug-577-old-reader-returns-retracted-records.md) | Old reader returns retracted records | open |
 | [578](bug-578-minio-false-404-replaces-confirmed-output.md) | MinIO false 404 replaces confirmed output | open |
-| [579](bug-579-minio-restart-lets-old-leader-overwrite-log.md) | MinIO restart lets old leader overwrite log | open |
-| [580](bug-580-minio-restart-hides-log-from-reader.md) | MinIO restart hides log from reader | open |
-| [581](bug-581-minio-quorum-loss-omits-intact-file.md) | MinIO quorum loss omits intact file | open |
+| [579](bug-579-minio-restart-lets-old-leader-overwrite-log.md) | MinIO restart lets old leader overwrite log | fixed |
+| [580](bug-580-minio-restart-hides-log-from-reader.md) | MinIO restart hides log from reader | fixed |
+| [581](bug-581-minio-quorum-loss-omits-intact-file.md) | MinIO quorum loss omits intact file | fixed |
 | [582](bug-582-output-is-published-beneath-unused-mount.md) | Output is published beneath unused mount | open |
 | [583](bug-583-absent-mount-gets-new-state.md) | Absent mount gets new state | open |
-| [584](bug-584-delayed-put-replaces-manifest-or-segment.md) | Delayed PUT replaces manifest or segment | open |
-| [585](bug-585-run-cleanup-follows-link-of-another-user.md) | Run cleanup follows link of another user | open |
-| [586](bug-586-run-storage-writes-runs-for-another-user.md) | Run storage writes runs for another user | open |
-| [587](bug-587-changed-input-admits-files-that-a-submission-refuses.md) | Changed input admits files that a submission refuses | open |
-| [588](bug-588-attached-command-publishes-its-excluded-file.md) | Attached command publishes its excluded file | open |
-| [589](bug-589-late-csv-with-other-columns-replaces-failed-job.md) | Late CSV with other columns replaces failed job | open |
-| [590](bug-590-csv-job-without-columns-omits-valid-file.md) | CSV job without columns omits valid file | open |
-| [591](bug-591-long-header-gives-unreadable-manifest.md) | Long header gives unreadable manifest | open |
-| [592](bug-592-restored-state-publishes-cancelled-job.md) | Restored state publishes cancelled job | open |
-| [593](bug-593-restored-option-lost-when-epoch-is-raised.md) | Restored option lost when epoch is raised | open |
-| [594](bug-594-undeclared-restore-publishes-cancelled-job.md) | Undeclared restore publishes cancelled job | open |
-| [595](bug-595-cancel-confirms-published-job.md) | Cancel confirms published job | open |
-| [596](bug-596-table-filter-loses-rows-at-null-value.md) | Table filter loses rows at null value | open |
-| [597](bug-597-filter-on-record-column-seeks-member.md) | Filter on record column seeks member | open |
-| [598](bug-598-checksum-file-beside-named-link-is-ignored.md) | Checksum file beside named link is ignored | open |
-| [599](bug-599-unlistable-directory-ignores-checksum-files.md) | Unlistable directory ignores checksum files | open |
-| [600](bug-600-unreadable-checksum-file-is-ignored.md) | Unreadable checksum file is ignored | open |
+| [584](bug-584-delayed-put-replaces-manifest-or-segment.md) | Delayed PUT replaces manifest or segment | fixed |
+| [585](bug-585-run-cleanup-follows-link-of-another-user.md) | Run cleanup follows link of another user | fixed |
+| [586](bug-586-run-storage-writes-runs-for-another-user.md) | Run storage writes runs for another user | fixed |
+| [587](bug-587-changed-input-admits-files-that-a-submission-refuses.md) | Changed input admits files that a submission refuses | fixed |
+| [588](bug-588-attached-command-publishes-its-excluded-file.md) | Attached command publishes its excluded file | fixed |
+| [589](bug-589-late-csv-with-other-columns-replaces-failed-job.md) | Late CSV with other columns replaces failed job | fixed |
+| [590](bug-590-csv-job-without-columns-omits-valid-file.md) | CSV job without columns omits valid file | fixed |
+| [591](bug-591-long-header-gives-unreadable-manifest.md) | Long header gives unreadable manifest | fixed |
+| [592](bug-592-restored-state-publishes-cancelled-job.md) | Restored state publishes cancelled job | fixed |
+| [593](bug-593-restored-option-lost-when-epoch-is-raised.md) | Restored option lost when epoch is raised | fixed |
+| [594](bug-594-undeclared-restore-publishes-cancelled-job.md) | Undeclared restore publishes cancelled job | fixed |
+| [595](bug-595-cancel-confirms-published-job.md) | Cancel confirms published job | fixed |
+| [596](bug-596-table-filter-loses-rows-at-null-value.md) | Table filter loses rows at null value | fixed |
+| [597](bug-597-filter-on-record-column-seeks-member.md) | Filter on record column seeks member | fixed |
+| [598](bug-598-checksum-file-beside-named-link-is-ignored.md) | Checksum file beside named link is ignored | fixed |
+| [599](bug-599-unlistable-directory-ignores-checksum-files.md) | Unlistable directory ignores checksum files | fixed |
+| [600](bug-600-unreadable-checksum-file-is-ignored.md) | Unreadable checksum file is ignored | fixed |
 | [601](bug-601-distant-or-late-checksum-file-is-not-applied.md) | Distant or late checksum file is not applied | open |
 | [602](bug-602-hadoop-and-object-checksums-are-skipped.md) | Hadoop and object checksums are skipped | open |
-| [603](bug-603-checksum-file-adds-unnamed-file.md) | Checksum file adds unnamed file | open |
-| [604](bug-604-merge-by-glob-omits-unfinished-output.md) | Merge by glob omits unfinished output | open |
-| [605](bug-605-merge-by-range-glob-omits-damaged-output.md) | Merge by range glob omits damaged output | open |
-| [606](bug-606-mistyped-json-key-collapses-unique-export.md) | Mistyped JSON key collapses unique export | open |
-| [607](bug-607-indented-lines-have-only-null-keys.md) | Indented lines have only null keys | open |
-| [608](bug-608-tsv-quotes-join-records.md) | TSV quotes join records | open |
-| [609](bug-609-repeated-csv-header-becomes-record.md) | Repeated CSV header becomes record | open |
-| [610](bug-610-change-feed-recipe-skips-the-first-night.md) | Change feed recipe skips the first night | open |
-| [611](bug-611-change-feed-repeats-json-member.md) | Change feed repeats JSON member | open |
-| [612](bug-612-change-feed-repeats-unchanged-records-of-large-key.md) | Change feed repeats unchanged records of large key | open |
-| [613](bug-613-shard-version-depends-on-partition-selection.md) | Shard version depends on partition selection | open |
-| [614](bug-614-shards-of-plain-url-mix-two-outputs.md) | Shards of plain URL mix two outputs | open |
-| [615](bug-615-shard-version-tag-is-not-pinned.md) | Shard version tag is not pinned | open |
-| [616](bug-616-csv-nul-byte-loses-arrow-rows.md) | CSV NUL byte loses Arrow rows | open |
-| [617](bug-617-batches-add-null-rows-after-two-carriage-returns.md) | Batches add null rows after two carriage returns | open |
-| [618](bug-618-batches-give-nulls-for-json-key-path.md) | Batches give nulls for JSON key path | open |
-| [619](bug-619-second-read-after-data-loss-is-empty.md) | Second read after data loss is empty | open |
-| [620](bug-620-command-attaches-to-job-that-excludes-its-refusal.md) | Command attaches to job that excludes its refusal | open |
-| [621](bug-621-continued-job-keeps-file-of-dropped-include.md) | Continued job keeps file of dropped include | open |
-| [622](bug-622-finished-job-ignores-filled-empty-file.md) | Finished job ignores filled empty file | open |
-| [623](bug-623-raised-max-bad-records-keeps-file-omitted.md) | Raised max bad records keeps file omitted | open |
-| [624](bug-624-continued-job-keeps-repaired-file-omitted.md) | Continued job keeps repaired file omitted | open |
-| [625](bug-625-repeat-without-max-bad-files-reports-success.md) | Repeat without max bad files reports success | open |
-| [626](bug-626-continued-merge-keeps-outdated-warnings.md) | Continued merge keeps outdated warnings | open |
-| [627](bug-627-repeated-merge-drops-inherited-late-files.md) | Repeated merge drops inherited late files | open |
-| [628](bug-628-merge-reports-repaired-file-as-omitted.md) | Merge reports repaired file as omitted | open |
-| [629](bug-629-default-record-size-joins-shorter-records.md) | Default record size joins shorter records | open |
-| [630](bug-630-upload-gap-is-sorted-on-fuse.md) | Upload gap is sorted on FUSE | open |
+| [603](bug-603-checksum-file-adds-unnamed-file.md) | Checksum file adds unnamed file | fixed |
+| [604](bug-604-merge-by-glob-omits-unfinished-output.md) | Merge by glob omits unfinished output | fixed |
+| [605](bug-605-merge-by-range-glob-omits-damaged-output.md) | Merge by range glob omits damaged output | fixed |
+| [606](bug-606-mistyped-json-key-collapses-unique-export.md) | Mistyped JSON key collapses unique export | fixed |
+| [607](bug-607-indented-lines-have-only-null-keys.md) | Indented lines have only null keys | fixed |
+| [608](bug-608-tsv-quotes-join-records.md) | TSV quotes join records | fixed |
+| [609](bug-609-repeated-csv-header-becomes-record.md) | Repeated CSV header becomes record | fixed |
+| [610](bug-610-change-feed-recipe-skips-the-first-night.md) | Change feed recipe skips the first night | fixed |
+| [611](bug-611-change-feed-repeats-json-member.md) | Change feed repeats JSON member | fixed |
+| [612](bug-612-change-feed-repeats-unchanged-records-of-large-key.md) | Change feed repeats unchanged records of large key | fixed |
+| [613](bug-613-shard-version-depends-on-partition-selection.md) | Shard version depends on partition selection | fixed |
+| [614](bug-614-shards-of-plain-url-mix-two-outputs.md) | Shards of plain URL mix two outputs | fixed |
+| [615](bug-615-shard-version-tag-is-not-pinned.md) | Shard version tag is not pinned | fixed |
+| [616](bug-616-csv-nul-byte-loses-arrow-rows.md) | CSV NUL byte loses Arrow rows | fixed |
+| [617](bug-617-batches-add-null-rows-after-two-carriage-returns.md) | Batches add null rows after two carriage returns | fixed |
+| [618](bug-618-batches-give-nulls-for-json-key-path.md) | Batches give nulls for JSON key path | fixed |
+| [619](bug-619-second-read-after-data-loss-is-empty.md) | Second read after data loss is empty | fixed |
+| [620](bug-620-command-attaches-to-job-that-excludes-its-refusal.md) | Command attaches to job that excludes its refusal | fixed |
+| [621](bug-621-continued-job-keeps-file-of-dropped-include.md) | Continued job keeps file of dropped include | fixed |
+| [622](bug-622-finished-job-ignores-filled-empty-file.md) | Finished job ignores filled empty file | fixed |
+| [623](bug-623-raised-max-bad-records-keeps-file-omitted.md) | Raised max bad records keeps file omitted | fixed |
+| [624](bug-624-continued-job-keeps-repaired-file-omitted.md) | Continued job keeps repaired file omitted | fixed |
+| [625](bug-625-repeat-without-max-bad-files-reports-success.md) | Repeat without max bad files reports success | fixed |
+| [626](bug-626-continued-merge-keeps-outdated-warnings.md) | Continued merge keeps outdated warnings | fixed |
+| [627](bug-627-repeated-merge-drops-inherited-late-files.md) | Repeated merge drops inherited late files | fixed |
+| [628](bug-628-merge-reports-repaired-file-as-omitted.md) | Merge reports repaired file as omitted | fixed |
+| [629](bug-629-default-record-size-joins-shorter-records.md) | Default record size joins shorter records | fixed |
+| [630](bug-630-upload-gap-is-sorted-on-fuse.md) | Upload gap is sorted on FUSE | fixed |
 | [631](bug-631-empty-object-hides-directory-on-minio.md) | Empty object hides directory on MinIO | open |
-| [632](bug-632-listing-cache-hides-new-file.md) | Listing cache hides new file | open |
-| [633](bug-633-reader-denied-the-log-misses-late-output.md) | Reader denied the log misses late output | open |
-| [634](bug-634-export-ignores-unique-in-config.md) | Export ignores unique in config | open |
-| [635](bug-635-unique-keeps-both-paddings-of-one-value.md) | Unique keeps both paddings of one value | open |
+| [632](bug-632-listing-cache-hides-new-file.md) | Listing cache hides new file | fixed |
+| [633](bug-633-reader-denied-the-log-misses-late-output.md) | Reader denied the log misses late output | fixed |
+| [634](bug-634-export-ignores-unique-in-config.md) | Export ignores unique in config | fixed |
+| [635](bug-635-unique-keeps-both-paddings-of-one-value.md) | Unique keeps both paddings of one value | fixed |
 | [636](bug-636-verify-does-not-check-deduplicated-records.md) | Verify does not check deduplicated records | open |
-| [637](bug-637-waiting-client-resubmits-cancelled-job.md) | Waiting client resubmits cancelled job | open |
-| [638](bug-638-key-list-reopens-standard-input.md) | Key list reopens standard input | open |
-| [639](bug-639-remote-path-like-a-time-becomes-a-directory.md) | Remote path like a time becomes a directory | open |
+| [637](bug-637-waiting-client-resubmits-cancelled-job.md) | Waiting client resubmits cancelled job | fixed |
+| [638](bug-638-key-list-reopens-standard-input.md) | Key list reopens standard input | fixed |
+| [639](bug-639-remote-path-like-a-time-becomes-a-directory.md) | Remote path like a time becomes a directory | fixed |
 | [640](bug-640-old-leader-writes-manifest-into-deleted-output.md) | Old leader writes manifest into deleted output | open |
-| [641](bug-641-dataset-log-reveals-records-of-restricted-night.md) | Dataset log reveals records of restricted night | open |
-| [642](bug-642-http-token-reveals-records.md) | HTTP token reveals records | open |
-| [643](bug-643-cluster-logs-reveal-records.md) | Cluster logs reveal records | open |
-| [644](bug-644-rebuild-publishes-restricted-night-for-all.md) | Rebuild publishes restricted night for all | open |
-| [645](bug-645-sync-writes-outside-the-root-for-edited-job-id.md) | Sync writes outside the root for edited job id | open |
-| [646](bug-646-advised-rebuild-command-is-not-quoted.md) | Advised rebuild command is not quoted | open |
-| [647](bug-647-error-prints-secret-key-of-s3-url.md) | Error prints secret key of S3 URL | open |
-| [648](bug-648-bad-record-limit-covers-joined-lines.md) | Bad record limit covers joined lines | open |
-| [649](bug-649-rejected-bytes-of-neighbour-omit-valid-records.md) | Rejected bytes of neighbour omit valid records | open |
-| [650](bug-650-long-record-aborts-workers-of-compressed-dataset.md) | Long record aborts workers of compressed dataset | open |
+| [641](bug-641-dataset-log-reveals-records-of-restricted-night.md) | Dataset log reveals records of restricted night | fixed |
+| [642](bug-642-http-token-reveals-records.md) | HTTP token reveals records | fixed |
+| [643](bug-643-cluster-logs-reveal-records.md) | Cluster logs reveal records | fixed |
+| [644](bug-644-rebuild-publishes-restricted-night-for-all.md) | Rebuild publishes restricted night for all | fixed |
+| [645](bug-645-sync-writes-outside-the-root-for-edited-job-id.md) | Sync writes outside the root for edited job id | fixed |
+| [646](bug-646-advised-rebuild-command-is-not-quoted.md) | Advised rebuild command is not quoted | fixed |
+| [647](bug-647-error-prints-secret-key-of-s3-url.md) | Error prints secret key of S3 URL | fixed |
+| [648](bug-648-bad-record-limit-covers-joined-lines.md) | Bad record limit covers joined lines | fixed |
+| [649](bug-649-rejected-bytes-of-neighbour-omit-valid-records.md) | Rejected bytes of neighbour omit valid records | fixed |
+| [650](bug-650-long-record-aborts-workers-of-compressed-dataset.md) | Long record aborts workers of compressed dataset | fixed |
 | [651](bug-651-compressed-dataset-refuses-record-within-limit.md) | Compressed dataset refuses record within limit | open |
 | [652](bug-652-small-workers-fail-job-that-fits-large-worker.md) | Small workers fail job that fits large worker | open |
 | [653](bug-653-record-of-16-mib-with-long-key-is-refused.md) | Record of 16 MiB with long key is refused | open |
-| [654](bug-654-minio-restart-stops-coordinator.md) | MinIO restart stops coordinator | open |
-| [655](bug-655-deep-directory-crashes-coordinator.md) | Deep directory crashes coordinator | open |
-| [656](bug-656-directory-read-error-aborts-local-command.md) | Directory read error aborts local command | open |
+| [654](bug-654-minio-restart-stops-coordinator.md) | MinIO restart stops coordinator | fixed |
+| [655](bug-655-deep-directory-crashes-coordinator.md) | Deep directory crashes coordinator | fixed |
+| [656](bug-656-directory-read-error-aborts-local-command.md) | Directory read error aborts local command | fixed |
 | [657](bug-657-restart-fails-sort-of-retracted-records.md) | Restart fails sort of retracted records | fixed |
-| [658](bug-658-stopped-rebuild-fails-forever-after-another-correction.md) | Stopped rebuild fails forever after another correction | open |
-| [659](bug-659-repeat-with-skipped-copy-and-expected-count-is-refused.md) | Repeat with skipped copy and expected count is refused | open |
-| [660](bug-660-late-file-of-other-format-refuses-repeat.md) | Late file of other format refuses repeat | open |
+| [658](bug-658-stopped-rebuild-fails-forever-after-another-correction.md) | Stopped rebuild fails forever after another correction | fixed |
+| [659](bug-659-repeat-with-skipped-copy-and-expected-count-is-refused.md) | Repeat with skipped copy and expected count is refused | fixed |
+| [660](bug-660-late-file-of-other-format-refuses-repeat.md) | Late file of other format refuses repeat | fixed |
 | [661](bug-661-overlapping-drains-upload-no-runs.md) | Overlapping drains upload no runs | open |
 | [662](bug-662-discard-runs-waits-for-running-job.md) | Discard runs waits for running job | open |
 | [663](bug-663-restart-forgets-discard-runs.md) | Restart forgets discard runs | open |
@@ -569,24 +579,24 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [665](bug-665-drain-deletes-runs-of-another-cluster.md) | Drain deletes runs of another cluster | open |
 | [666](bug-666-drain-refuses-live-worker-after-restart.md) | Drain refuses live worker after restart | open |
 | [667](bug-667-urgent-jobs-starve-long-map.md) | Urgent jobs starve long map | open |
-| [668](bug-668-watch-starves-sync-of-large-partition.md) | Watch starves sync of large partition | open |
+| [668](bug-668-watch-starves-sync-of-large-partition.md) | Watch starves sync of large partition | fixed |
 | [669](bug-669-crashing-worker-blocks-job-with-bad-file.md) | Crashing worker blocks job with bad file | open |
 | [670](bug-670-restarts-hide-blocked-reason.md) | Restarts hide blocked reason | open |
 | [671](bug-671-packet-loss-reruns-intact-maps.md) | Packet loss reruns intact maps | open |
 | [672](bug-672-slowdown-exceeds-rerun-budget.md) | Slowdown exceeds rerun budget | open |
 | [673](bug-673-large-stream-stays-on-slow-worker.md) | Large stream stays on slow worker | open |
-| [674](bug-674-restart-stops-spreading-of-runs.md) | Restart stops spreading of runs | open |
-| [675](bug-675-checksum-file-with-deep-path-hangs-sync.md) | Checksum file with deep path hangs sync | open |
+| [674](bug-674-restart-stops-spreading-of-runs.md) | Restart stops spreading of runs | fixed |
+| [675](bug-675-checksum-file-with-deep-path-hangs-sync.md) | Checksum file with deep path hangs sync | fixed |
 | [676](bug-676-unreadable-segment-blocks-all-jobs.md) | Unreadable segment blocks all jobs | open |
 | [677](bug-677-submit-waits-for-failed-job.md) | Submit waits for failed job | open |
 | [678](bug-678-cut-log-put-stalls-takeover.md) | Cut log PUT stalls takeover | open |
 | [679](bug-679-slow-log-write-hides-leader.md) | Slow log write hides leader | open |
 | [680](bug-680-damaged-source-table-stops-syncs.md) | Damaged source table stops syncs | open |
 | [681](bug-681-unknown-commit-blocks-later-partitions.md) | Unknown commit blocks later partitions | open |
-| [682](bug-682-refused-name-keeps-late-files-pending.md) | Refused name keeps late files pending | open |
-| [683](bug-683-overlapping-corrections-stay-refused.md) | Overlapping corrections stay refused | open |
-| [684](bug-684-night-with-only-a-header-fails-every-sync.md) | Night with only a header fails every sync | open |
-| [685](bug-685-copy-with-other-line-ends-stays-pending.md) | Copy with other line ends stays pending | open |
+| [682](bug-682-refused-name-keeps-late-files-pending.md) | Refused name keeps late files pending | fixed |
+| [683](bug-683-overlapping-corrections-stay-refused.md) | Overlapping corrections stay refused | fixed |
+| [684](bug-684-night-with-only-a-header-fails-every-sync.md) | Night with only a header fails every sync | fixed |
+| [685](bug-685-copy-with-other-line-ends-stays-pending.md) | Copy with other line ends stays pending | fixed |
 | [686](bug-686-stream-outlives-every-worker.md) | Stream outlives every worker | open |
 | [687](bug-687-clock-jump-expires-jobs.md) | Clock jump expires jobs | open |
 | [688](bug-688-failed-job-loses-runs-early.md) | Failed job loses runs early | open |
@@ -606,7 +616,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [702](bug-702-merged-text-read-exceeds-memory.md) | Merged text read exceeds memory | open |
 | [703](bug-703-stored-text-runs-exceed-worker-memory.md) | Stored text runs exceed worker memory | open |
 | [704](bug-704-large-text-records-exceed-small-worker-memory.md) | Large text records exceed small worker memory | open |
-| [705](bug-705-text-batch-exceeds-size-limit.md) | Text batch exceeds size limit | open |
+| [705](bug-705-text-batch-exceeds-size-limit.md) | Text batch exceeds size limit | fixed |
 | [706](bug-706-read-exceeds-its-memory.md) | Read exceeds its memory | open |
 | [707](bug-707-keep-last-exceeds-worker-memory.md) | Keep last exceeds worker memory | open |
 | [708](bug-708-equal-files-take-quadratic-coordinator-memory.md) | Equal files take quadratic coordinator memory | open |
@@ -614,64 +624,64 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [710](bug-710-text-needs-more-scratch-than-documented.md) | Text needs more scratch than documented | open |
 | [711](bug-711-more-scratch-fails-a-text-sort.md) | More scratch fails a text sort | open |
 | [712](bug-712-documented-scratch-is-too-small.md) | Documented scratch is too small | open |
-| [713](bug-713-vacuum-cannot-free-full-disk.md) | Vacuum cannot free full disk | open |
+| [713](bug-713-vacuum-cannot-free-full-disk.md) | Vacuum cannot free full disk | fixed |
 | [714](bug-714-continued-job-keeps-discarded-ranges.md) | Continued job keeps discarded ranges | open |
-| [715](bug-715-compressed-json-taken-for-description.md) | Compressed JSON taken for description | open |
-| [716](bug-716-timestamp-zone-after-space-refused.md) | Timestamp zone after space refused | open |
+| [715](bug-715-compressed-json-taken-for-description.md) | Compressed JSON taken for description | fixed |
+| [716](bug-716-timestamp-zone-after-space-refused.md) | Timestamp zone after space refused | fixed |
 | [717](bug-717-unpaired-surrogate-refused-without-cause.md) | Unpaired surrogate refused without cause | open |
 | [718](bug-718-plain-zstd-before-seekable-file-is-called-corrupt.md) | Plain zstd before seekable file is called corrupt | open |
 | [719](bug-719-touch-during-read-raises-data-loss.md) | Touch during read raises data loss | open |
 | [720](bug-720-gateway-404-fails-standalone-read.md) | Gateway 404 fails standalone read | open |
-| [721](bug-721-random-small-file-is-refused-for-a-period.md) | Random small file is refused for a period | open |
+| [721](bug-721-random-small-file-is-refused-for-a-period.md) | Random small file is refused for a period | fixed |
 | [722](bug-722-two-record-kinds-are-refused.md) | Two record kinds are refused | open |
 | [723](bug-723-regular-valid-files-are-refused.md) | Regular valid files are refused | open |
 | [724](bug-724-complete-sparse-file-is-refused.md) | Complete sparse file is refused | open |
-| [725](bug-725-valid-csv-is-bad-after-100-bad-files.md) | Valid CSV is bad after 100 bad files | open |
-| [726](bug-726-queued-csv-preparation-refuses-its-command.md) | Queued CSV preparation refuses its command | open |
-| [727](bug-727-max-bad-files-depends-on-split-count.md) | Max bad files depends on split count | open |
-| [728](bug-728-change-feed-fails-after-rebuild.md) | Change feed fails after rebuild | open |
-| [729](bug-729-tag-with-private-umask-blocks-the-dataset.md) | Tag with private umask blocks the dataset | open |
-| [730](bug-730-arrow-read-fails-on-windows-1252-csv.md) | Arrow read fails on Windows 1252 CSV | open |
-| [731](bug-731-duckdb-fails-on-unnamed-csv-columns.md) | DuckDB fails on unnamed CSV columns | open |
-| [732](bug-732-table-scan-fails-on-infinite-date-literal.md) | Table scan fails on infinite date literal | open |
-| [733](bug-733-upgrade-refuses-series-in-subdirectory.md) | Upgrade refuses series in subdirectory | open |
-| [734](bug-734-dataset-init-adopts-backup-instead-of-night.md) | Dataset init adopts backup instead of night | open |
-| [735](bug-735-nightly-refuses-running-job-of-1.3.md) | Nightly refuses running job of 1.3 | open |
-| [736](bug-736-repeated-sync-waits-for-own-transaction.md) | Repeated sync waits for own transaction | open |
+| [725](bug-725-valid-csv-is-bad-after-100-bad-files.md) | Valid CSV is bad after 100 bad files | fixed |
+| [726](bug-726-queued-csv-preparation-refuses-its-command.md) | Queued CSV preparation refuses its command | fixed |
+| [727](bug-727-max-bad-files-depends-on-split-count.md) | Max bad files depends on split count | fixed |
+| [728](bug-728-change-feed-fails-after-rebuild.md) | Change feed fails after rebuild | fixed |
+| [729](bug-729-tag-with-private-umask-blocks-the-dataset.md) | Tag with private umask blocks the dataset | fixed |
+| [730](bug-730-arrow-read-fails-on-windows-1252-csv.md) | Arrow read fails on Windows 1252 CSV | fixed |
+| [731](bug-731-duckdb-fails-on-unnamed-csv-columns.md) | DuckDB fails on unnamed CSV columns | fixed |
+| [732](bug-732-table-scan-fails-on-infinite-date-literal.md) | Table scan fails on infinite date literal | fixed |
+| [733](bug-733-upgrade-refuses-series-in-subdirectory.md) | Upgrade refuses series in subdirectory | fixed |
+| [734](bug-734-dataset-init-adopts-backup-instead-of-night.md) | Dataset init adopts backup instead of night | fixed |
+| [735](bug-735-nightly-refuses-running-job-of-1.3.md) | Nightly refuses running job of 1.3 | fixed |
+| [736](bug-736-repeated-sync-waits-for-own-transaction.md) | Repeated sync waits for own transaction | fixed |
 | [737](bug-737-slow-submission-loses-its-transaction.md) | Slow submission loses its transaction | open |
 | [738](bug-738-mount-point-is-taken-for-deleted-dataset.md) | Mount point is taken for deleted dataset | open |
-| [739](bug-739-export-refuses-absent-key-field.md) | Export refuses absent key field | open |
+| [739](bug-739-export-refuses-absent-key-field.md) | Export refuses absent key field | fixed |
 | [740](bug-740-some-outputs-cannot-be-compacted.md) | Some outputs cannot be compacted | open |
 | [741](bug-741-exports-of-moved-dataset-are-refused-together.md) | Exports of moved dataset are refused together | open |
 | [742](bug-742-long-s3-prefix-fails-at-the-commit.md) | Long S3 prefix fails at the commit | open |
-| [743](bug-743-verify-of-export-fails-for-source-kept-by-alias.md) | Verify of export fails for source kept by alias | open |
-| [744](bug-744-verify-fails-for-swapped-files-of-release-1-0.md) | Verify fails for swapped files of release 1.0 | open |
-| [745](bug-745-first-status-after-idle-period-is-stale.md) | First status after idle period is stale | open |
+| [743](bug-743-verify-of-export-fails-for-source-kept-by-alias.md) | Verify of export fails for source kept by alias | fixed |
+| [744](bug-744-verify-fails-for-swapped-files-of-release-1-0.md) | Verify fails for swapped files of release 1.0 | fixed |
+| [745](bug-745-first-status-after-idle-period-is-stale.md) | First status after idle period is stale | fixed |
 | [746](bug-746-dataset-without-job-raises-no-alert.md) | Dataset without job raises no alert | open |
 | [747](bug-747-deleted-dataset-keeps-its-alert.md) | Deleted dataset keeps its alert | open |
-| [748](bug-748-container-image-trusts-no-certificate-authority.md) | Container image trusts no certificate authority | open |
-| [749](bug-749-container-image-cannot-run-sort.md) | Container image cannot run sort | open |
-| [750](bug-750-zstd-output-has-single-symbol-fse-table.md) | Zstd output has single symbol FSE table | open |
+| [748](bug-748-container-image-trusts-no-certificate-authority.md) | Container image trusts no certificate authority | fixed |
+| [749](bug-749-container-image-cannot-run-sort.md) | Container image cannot run sort | fixed |
+| [750](bug-750-zstd-output-has-single-symbol-fse-table.md) | Zstd output has single symbol FSE table | fixed |
 | [751](bug-751-live-backup-lacks-source-table.md) | Live backup lacks source table | open |
-| [752](bug-752-lost-entries-cannot-be-given-up-at-checkpoint.md) | Lost entries cannot be given up at checkpoint | open |
-| [753](bug-753-late-output-unbalances-shards.md) | Late output unbalances shards | open |
+| [752](bug-752-lost-entries-cannot-be-given-up-at-checkpoint.md) | Lost entries cannot be given up at checkpoint | fixed |
+| [753](bug-753-late-output-unbalances-shards.md) | Late output unbalances shards | fixed |
 | [754](bug-754-output-files-lack-group-of-prepared-directory.md) | Output files lack group of prepared directory | open |
 | [755](bug-755-full-disk-reports-published-sort-as-failed.md) | Full disk reports published sort as failed | open |
-| [756](bug-756-submit-exits-1-for-prepared-job-after-restore.md) | Submit exits 1 for prepared job after restore | open |
+| [756](bug-756-submit-exits-1-for-prepared-job-after-restore.md) | Submit exits 1 for prepared job after restore | fixed |
 | [757](bug-757-page-omits-rejected-record-counts.md) | Page omits rejected record counts | open |
 | [758](bug-758-narrow-page-cuts-off-refusal.md) | Narrow page cuts off refusal | open |
 | [759](bug-759-second-dataset-links-to-first.md) | Second dataset links to first | open |
 | [760](bug-760-slow-listing-reports-outage.md) | Slow listing reports outage | open |
 | [761](bug-761-reducer-of-retracted-records-looks-stalled.md) | Reducer of retracted records looks stalled | open |
-| [762](bug-762-advice-omits-max-bad-records.md) | Advice omits max bad records | open |
+| [762](bug-762-advice-omits-max-bad-records.md) | Advice omits max bad records | fixed |
 | [763](bug-763-size-error-omits-line-end.md) | Size error omits line end | open |
 | [764](bug-764-export-advises-unknown-columns-option.md) | Export advises unknown columns option | open |
-| [765](bug-765-compressed-output-inside-glob-is-accepted.md) | Compressed output inside glob is accepted | open |
-| [766](bug-766-find-outputs-returns-absent-root.md) | Find outputs returns absent root | open |
-| [767](bug-767-linked-file-cannot-be-withdrawn-by-its-url.md) | Linked file cannot be withdrawn by its URL | open |
+| [765](bug-765-compressed-output-inside-glob-is-accepted.md) | Compressed output inside glob is accepted | fixed |
+| [766](bug-766-find-outputs-returns-absent-root.md) | Find outputs returns absent root | fixed |
+| [767](bug-767-linked-file-cannot-be-withdrawn-by-its-url.md) | Linked file cannot be withdrawn by its URL | fixed |
 | [768](bug-768-aws-settings-are-not-applied.md) | AWS settings are not applied | open |
-| [769](bug-769-removed-copy-is-not-listed.md) | Removed copy is not listed | open |
-| [770](bug-770-continued-csv-job-keeps-other-header.md) | Continued CSV job keeps other header | open |
+| [769](bug-769-removed-copy-is-not-listed.md) | Removed copy is not listed | fixed |
+| [770](bug-770-continued-csv-job-keeps-other-header.md) | Continued CSV job keeps other header | fixed |
 | [771](bug-771-leftover-files-are-never-deleted.md) | Leftover files are never deleted | open |
 | [772](bug-772-sync-samples-previous-night.md) | Sync samples previous night | open |
 | [773](bug-773-export-requests-every-range.md) | Export requests every range | open |
@@ -682,13 +692,13 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [778](bug-778-mass-worker-loss-repeats-maps.md) | Mass worker loss repeats maps | open |
 | [779](bug-779-text-runs-store-key-twice.md) | Text runs store key twice | open |
 | [780](bug-780-sync-makes-many-serial-round-trips.md) | Sync makes many serial round trips | open |
-| [781](bug-781-checkpoints-take-quadratic-space.md) | Checkpoints take quadratic space | open |
+| [781](bug-781-checkpoints-take-quadratic-space.md) | Checkpoints take quadratic space | fixed |
 | [782](bug-782-withdraw-takes-quadratic-time.md) | Withdraw takes quadratic time | open |
 | [783](bug-783-scheduler-event-blocks-coordinator.md) | Scheduler event blocks coordinator | open |
-| [784](bug-784-downgrade-to-1.0-deletes-checksum-files.md) | Downgrade to 1.0 deletes checksum files | open |
+| [784](bug-784-downgrade-to-1.0-deletes-checksum-files.md) | Downgrade to 1.0 deletes checksum files | fixed |
 | [785](bug-785-copy-of-unrecorded-old-source-is-sorted-again.md) | Copy of unrecorded old source is sorted again | open |
 | [786](bug-786-restored-log-loses-changes-silently.md) | Restored log loses changes silently | open |
-| [787](bug-787-correction-in-undated-input-is-added-to-original.md) | Correction in undated input is added to original | open |
+| [787](bug-787-correction-in-undated-input-is-added-to-original.md) | Correction in undated input is added to original | fixed |
 | [788](bug-788-file-cut-between-records-is-accepted.md) | File cut between records is accepted | open |
 | [789](bug-789-csv-cut-in-last-field-is-accepted.md) | CSV cut in last field is accepted | open |
 | [790](bug-790-stream-cut-between-frames-is-accepted.md) | Stream cut between frames is accepted | open |
@@ -698,7 +708,76 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [794](bug-794-wrong-record-size-is-accepted.md) | Wrong record size is accepted | open |
 | [795](bug-795-object-hides-files-below-its-name.md) | Object hides files below its name | open |
 | [796](bug-796-stalled-overwrite-mixes-two-versions.md) | Stalled overwrite mixes two versions | open |
-| [797](bug-797-missed-night-is-sorted-into-padded-month.md) | Missed night is sorted into padded month | open |
-| [798](bug-798-second-series-disables-expected-count.md) | Second series disables expected count | open |
-| [799](bug-799-acknowledged-copy-blocks-small-correction.md) | Acknowledged copy blocks small correction | open |
-| [800](bug-800-declared-move-leaves-pending-entry-at-old-url.md) | Declared move leaves pending entry at old URL | open |
+| [797](bug-797-missed-night-is-sorted-into-padded-month.md) | Missed night is sorted into padded month | fixed |
+| [798](bug-798-second-series-disables-expected-count.md) | Second series disables expected count | fixed |
+| [799](bug-799-acknowledged-copy-blocks-small-correction.md) | Acknowledged copy blocks small correction | fixed |
+| [800](bug-800-declared-move-leaves-pending-entry-at-old-url.md) | Declared move leaves pending entry at old URL | fixed |
+| [801](bug-801-restore-without-surviving-worker.md) | A restore that no worker survives publishes a cancelled job | open |
+| [802](bug-802-downgrade-deletes-source-columns.md) | After a downgrade, a repeated command deletes source columns on S3 | fixed |
+| [803](bug-803-nightly-unit-keeps-quotes-of-options.md) | Nightly unit keeps quotes of options | fixed |
+| [804](bug-804-hung-mount-of-old-night-blocks-nightly.md) | Hung mount of old night blocks nightly | open |
+| [805](bug-805-hung-run-storage-blocks-submission.md) | Hung run storage blocks submission | open |
+| [806](bug-806-drain-waits-for-hung-task-of-cancelled-job.md) | Drain waits for hung task of cancelled job | open |
+| [807](bug-807-restored-option-fails-later-jobs.md) | Restored option fails later jobs | open |
+| [808](bug-808-standby-that-cannot-take-over-is-healthy.md) | Standby that cannot take over is healthy | open |
+| [809](bug-809-job-in-copy-ends-metrics-of-original.md) | Job in copy ends metrics of original | open |
+| [810](bug-810-upgrade-after-downgrade-never-leads.md) | Upgrade after downgrade never leads | open |
+| [811](bug-811-adoption-revives-withdrawn-content.md) | Adoption revives withdrawn content | fixed |
+| [812](bug-812-withdrawing-one-of-three-adopted-copies-hides-the-rest.md) | Withdrawing one of three adopted copies hides the rest | fixed |
+| [813](bug-813-backup-of-new-files-is-unreadable-after-rebuild.md) | Backup of new files is unreadable after rebuild | open |
+| [814](bug-814-verify-accepts-dataset-without-needed-table.md) | Verify accepts dataset without needed table | fixed |
+| [815](bug-815-verify-ignores-new-file-of-input.md) | Verify ignores new file of input | fixed |
+| [816](bug-816-plain-sync-applies-later-content-of-interrupted-correction.md) | Plain sync applies later content of interrupted correction | fixed |
+| [817](bug-817-plain-sync-applies-cancelled-correction.md) | Plain sync applies cancelled correction | fixed |
+| [818](bug-818-refused-compact-cancels-running-compaction.md) | Refused compact cancels running compaction | fixed |
+| [819](bug-819-cancelled-withdrawal-is-repeated-under-another-path.md) | Cancelled withdrawal is repeated under another path | fixed |
+| [820](bug-820-withdrawal-misses-files-of-job-that-it-waits-for.md) | Withdrawal misses files of job that it waits for | fixed |
+| [821](bug-821-failed-compaction-discards-its-ranges.md) | Failed compaction discards its ranges | fixed |
+| [822](bug-822-plain-sync-lowers-priority-of-urgent-job.md) | Plain sync lowers priority of urgent job | fixed |
+| [823](bug-823-cancelled-sync-leaves-its-input-to-the-next.md) | Cancelled sync leaves its input to the next | fixed |
+| [830](bug-830-array-key-selects-other-parcels.md) | Array key selects other parcels | open |
+| [831](bug-831-key-list-with-double-cr-selects-nothing.md) | Key list with double CR selects nothing | fixed |
+| [832](bug-832-json-batch-fails-on-oldest-pyarrow.md) | JSON batch fails on oldest pyarrow | fixed |
+| [833](bug-833-emptied-versioned-prefix-is-refused-as-root.md) | Emptied versioned prefix is refused as root | fixed |
+| [834](bug-834-marker-object-hides-nights-from-sync.md) | Marker object hides nights from sync | fixed |
+| [835](bug-835-deleted-marker-hides-output-from-glob.md) | Deleted marker hides output from glob | fixed |
+| [836](bug-836-expired-token-gives-usage-status-after-commit.md) | Expired token gives usage status after commit | fixed |
+| [837](bug-837-broken-link-hides-night-from-sync.md) | Broken link hides night from sync | fixed |
+| [890](bug-890-outage-drops-exclusion-of-unreached-partition.md) | Outage drops exclusion of unreached partition | fixed |
+| [910](bug-910-feed-fails-after-rebuild-and-correction.md) | The change feed fails after a rebuild and a later correction | fixed |
+| [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
+| [930](bug-930-failed-nightly-moves-start-of-dataset.md) | Failed nightly moves start of dataset | fixed |
+| [931](bug-931-failed-nightly-with-wrong-year-adds-missed-nights.md) | Failed nightly with wrong year adds missed nights | fixed |
+| [932](bug-932-step-for-missed-night-sorts-only-first-input.md) | Step for missed night sorts only first input | fixed |
+| [933](bug-933-missed-night-inherits-exclusion-of-another-night.md) | Missed night inherits exclusion of another night | fixed |
+| [934](bug-934-step-repeats-earlier-keep-of-duplicates.md) | Step repeats earlier keep of duplicates | fixed |
+| [935](bug-935-compression-ends-acknowledgement-of-change.md) | Compression ends acknowledgement of change | fixed |
+| [936](bug-936-given-up-night-fails-every-later-command.md) | Given up night fails every later command | fixed |
+| [937](bug-937-step-admits-later-overlaps-at-its-url.md) | Step admits later overlaps at its url | open |
+| [938](bug-938-weekly-series-hides-missed-nights-of-daily-one.md) | Weekly series hides missed nights of daily one | fixed |
+| [939](bug-939-empty-night-of-undated-input-cannot-be-closed.md) | Empty night of undated input cannot be closed | open |
+| [940](bug-940-failed-future-night-takes-expected-count.md) | Failed future night takes expected count | fixed |
+| [945](bug-945-empty-later-field-of-lines-fails-job.md) | Empty later field of lines fails job | fixed |
+| [946](bug-946-empty-flag-file-fails-verify.md) | Empty flag file fails verify | fixed |
+| [947](bug-947-unique-refuses-binary-ids.md) | Unique refuses binary ids | fixed |
+| [948](bug-948-outer-checksum-file-of-sibling-is-applied.md) | Outer checksum file of sibling is applied | fixed |
+| [949](bug-949-unreadable-outer-checksum-file-refuses-input.md) | Unreadable outer checksum file refuses input | fixed |
+| [950](bug-950-verify-refuses-earlier-rejected-records.md) | Verify refuses earlier rejected records | fixed |
+| [951](bug-951-advised-max-bad-records-has-no-effect.md) | Advised max bad records has no effect | fixed |
+| [952](bug-952-own-files-hide-absent-configured-mount.md) | Own files hide absent configured mount | fixed |
+| [953](bug-953-verify-ignores-replaced-skipped-copy.md) | Verify ignores replaced skipped copy | fixed |
+| [954](bug-954-repaired-first-file-stays-omitted.md) | Repaired first file stays omitted | fixed |
+| [955](bug-955-checksum-file-named-for-input-is-ignored.md) | Checksum file named for input is ignored | open |
+| [956](bug-956-advised-terminator-does-not-sort-late-file.md) | Advised terminator does not sort late file | open |
+| [960](bug-960-grown-csv-copy-with-other-quoting-is-sorted-twice.md) | Grown CSV copy with other quoting is sorted twice | open |
+| [961](bug-961-distant-copy-with-other-ends-is-sorted-twice.md) | Distant copy with other ends is sorted twice | open |
+| [962](bug-962-correction-that-moves-between-first-inputs-is-added.md) | Correction that moves between first inputs is added | open |
+| [963](bug-963-correction-in-undated-input-is-added-without-option.md) | Correction in undated input is added without option | open |
+| [964](bug-964-misspelt-later-key-field-of-small-files-is-accepted.md) | Misspelt later key field of small files is accepted | open |
+| [965](bug-965-merge-takes-next-delivery-for-a-repair.md) | Merge takes next delivery for a repair | open |
+| [966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md) | Step for missed night inherits exclusion of only other night | open |
+| [967](bug-967-cache-outside-the-mount-table-hides-new-file.md) | Cache outside the mount table hides new file | open |
+| [968](bug-968-store-that-ignores-conditions-loses-confirmed-entry.md) | Store that ignores conditions loses confirmed entry | open |
+| [969](bug-969-downgrade-deletes-source-columns-of-release-2.0.md) | Downgrade deletes source columns of release 2.0 | open |
+| [970](bug-970-current-series-hides-overdue-one.md) | Current series hides overdue one | open |
+| [971](bug-971-archived-alias-is-not-reported-after-change-of-scope.md) | Archived alias is not reported after change of scope | open |
