@@ -74,8 +74,8 @@ class ClaimBuilder {
         options.retractable_table_ids.insert(table_ids.begin(), table_ids.end());
       }
     }
-    // The log keeps the patterns of earlier commands too. The plan has made each file that its own
-    // command admits late, unless the output is the first.
+    // A continued job may have the patterns of an earlier command. The plan has made each file that
+    // its own command admits late, unless the output is the first.
     absl::flat_hash_set<std::string_view> late_urls;
     for (const PendingFile& pending : view_.partition.pending_files()) {
       if (pending.reason() == PendingFile::LATE) late_urls.insert(pending.file().url());

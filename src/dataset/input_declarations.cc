@@ -39,11 +39,16 @@ proto::SourceRow& add_moved_row(const proto::SourceRow& row, proto::SourceTable&
 }
 
 bool has_input(const proto::Partition& partition, const std::string& url) {
-  return std::ranges::any_of(partition.request().input_urls(), [&](const std::string& input_url) {
+  const auto is_related = [&](const std::string& input_url) {
     const std::string_view root_url = input::get_root_url(input_url);
     return root_url == url || storage::is_below_url(root_url, url) ||
            storage::is_below_url(url, root_url);
-  });
+  };
+  // A partition that no command has named has its input only in its entry.
+  return std::ranges::any_of(partition.request().input_urls(), is_related) ||
+         std::ranges::any_of(partition.pending_files(), [&](const proto::PendingFile& entry) {
+           return entry.reason() == proto::PendingFile::MISSED && is_related(entry.file().url());
+         });
 }
 
 // Returns the patterns that continue `pattern` at or below the new URL, where it has depended on

@@ -1,6 +1,7 @@
 #include "dataset/name_patterns.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -58,6 +59,11 @@ bool matches_partition(std::string_view glob, std::string_view name) {
   const std::vector<std::string> patterns = split_path(remove_final_slash(glob));
   return glob.empty() || matches_components(patterns, split_path(name)) ||
          matches_components(patterns, {storage::get_base_name(name)});
+}
+
+bool has_wildcard(std::string_view glob) {
+  return input::is_glob(
+      absl::StrReplaceAll(std::string(glob), {{"[[]", ""}, {"[*]", ""}, {"[?]", ""}}));
 }
 
 Status check_partition_glob(const proto::DatasetSnapshot& snapshot, std::string_view glob) {

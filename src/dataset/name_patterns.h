@@ -16,6 +16,9 @@ namespace rangesort::dataset {
 // its start: 2027-03-* and 2027/03 both match 2027/03/2027-03-01. An empty glob matches all.
 bool matches_partition(std::string_view glob, std::string_view name);
 
+// Whether `glob` has a wildcard that escape_glob has not escaped.
+bool has_wildcard(std::string_view glob);
+
 // Returns kInvalidArgument if `glob` is ambiguous: as for PathMatcher, or because it matches one
 // partition by a directory and another by its last component.
 Status check_partition_glob(const proto::DatasetSnapshot& snapshot, std::string_view glob);

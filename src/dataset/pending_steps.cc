@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/shell_quoting.h"
+#include "dataset/input_owner.h"
 #include "dataset/snapshot.h"
 #include "dataset/stale_outputs.h"
 
@@ -118,6 +119,12 @@ class StepBuilder {
     if (entry_.is_absent()) {
       return add_step("add", "accept that it has no records", 0, 0,
                       {format_sync(" --allow-empty")});
+    }
+    const int input_count = partition_.request().input_urls_size();
+    if (input_count > 0 &&
+        std::cmp_equal(list_foreign_inputs(snapshot_, partition_).size(), input_count)) {
+      return add_step("add", "accept that it has no records, as a later partition has its input", 0,
+                      0, {format_sync(" --allow-empty")});
     }
     add_keep_step("give up its present files");
     static const std::regex kWrongCount(

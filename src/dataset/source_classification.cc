@@ -160,6 +160,14 @@ void set_related_source(const KnownSource& source, PendingFile& pending) {
   pending.set_related_partition(source.holders[0].partition);
 }
 
+// Whether the file was a copy of another partition's source, and now shares no records with that.
+bool may_be_misdelivered(const FileFacts& facts, const Verdict& verdict) {
+  return verdict.reason == PendingFile::CHANGED && verdict.source->is_foreign &&
+         verdict.source->state == State::kLive && !facts.is_original &&
+         std::ranges::count(facts.equal_sources, verdict.source) == 0 &&
+         std::ranges::count(facts.overlapping_sources, verdict.source) == 0;
+}
+
 std::string describe_source(const FileFacts& facts, const Verdict& verdict) {
   const KnownSource& source = *verdict.source;
   const std::string name =
@@ -170,6 +178,12 @@ std::string describe_source(const FileFacts& facts, const Verdict& verdict) {
   if (verdict.reason != PendingFile::CHANGED) {
     const bool is_retracted = source.state == State::kReplaced || source.state == State::kWithdrawn;
     return fmt::format("the source is {}{}", name, is_retracted ? ", whose records have left" : "");
+  }
+  if (may_be_misdelivered(facts, verdict)) {
+    return fmt::format(
+        "the old content was a copy of {}, which the new does not overlap; if it corrects that "
+        "file all the same, withdraw that first",
+        name);
   }
   const std::string_view difference = facts.is_reordered ? ", in another order" : "";
   const auto other = std::ranges::find_if(
@@ -303,6 +317,8 @@ PendingFile make_pending_file(std::span<const FileFacts> files, std::span<const 
   pending.set_is_held(verdict.is_held);
   if (verdict.source != nullptr) {
     set_related_source(*verdict.source, pending);
+    // No step then withdraws the original.
+    if (may_be_misdelivered(files[index], verdict)) pending.clear_related_url();
     pending.set_message(describe_source(files[index], verdict));
   } else if (files[index].ambiguity != nullptr) {
     pending.set_message(*files[index].ambiguity);

@@ -144,6 +144,7 @@ class PartitionPlanner {
     }
     if (!is_first_) RS_RETURN_IF_ERROR(leave_out_refused_names());
     RS_ASSIGN_OR_RETURN(const bool has_records, may_have_records());
+    if (!has_records) RS_RETURN_IF_ERROR(waive_expected_count());
     has_accepted_input_ = !excluded_files.empty() || !listing_.known_source_hashes.empty();
     plan_.has_input =
         has_accepted_input_ || !listing_.unchanged_pending_files.empty() ||
@@ -151,6 +152,25 @@ class PartitionPlanner {
         (!listing_.input.files.empty() && !listing_.input.refusal.ok()) || has_records;
     plan_.is_input_refused = !listing_.input.refusal.ok();
     plan_.withdrawn_urls = listing_.withdrawn_urls;
+    return {};
+  }
+
+  bool is_declared_empty() const { return target_.is_named && target_.request.allow_empty(); }
+
+  // --allow-empty overrides a recorded count only while there is nothing to sort. The log keeps the
+  // count until the commit, and the job is refused if records arrive before it.
+  Status waive_expected_count() {
+    if (!is_declared_empty() || !request_.has_expected_record_count() ||
+        target_.request.has_expected_record_count()) {
+      return {};
+    }
+    request_.set_expected_record_count(0);
+    // The job would count the files that its claim leaves out.
+    if (!listing_.unchanged_pending_files.empty() || !listing_.known_source_hashes.empty()) {
+      request_.clear_expected_record_count();
+    }
+    RS_ASSIGN_OR_RETURN(
+        listing_, list_partition(view_, request_, cache_, stop_token_, target_.search_cache.get()));
     return {};
   }
 
@@ -396,7 +416,12 @@ class PartitionPlanner {
     const bool is_resolved =
         !plan_.has_input && !partition_.pending_files().empty() && remaining_entries_.empty();
     if (target_.needs_job || is_resolved) request_.set_allow_empty(true);
-    if (request_.input_urls().empty()) return;
+    if (request_.input_urls().empty()) {
+      if (!is_declared_empty() || plan_.options.input_urls().empty()) return;
+      // A job needs an input, but all files of the recorded ones belong to a later partition.
+      *request_.mutable_input_urls() = plan_.options.input_urls();
+      request_.mutable_input_options()->add_exclude_patterns(std::string("*"));
+    }
     if (!plan_.has_input && !request_.allow_empty()) {
       if (!partition_.request().input_urls().empty() && remaining_entries_.empty()) {
         add_missed_entry("a command was run for it, but its input has no records");
@@ -404,7 +429,9 @@ class PartitionPlanner {
       }
       return;
     }
-    if (!target_.missed_reason.empty()) return add_missed_entry(target_.missed_reason);
+    const bool closes_gap = !plan_.has_input && is_declared_empty() && !target_.precedes_start;
+    if (!target_.missed_reason.empty() && !closes_gap)
+      return add_missed_entry(target_.missed_reason);
     if (dataset::find_open_transaction(view_.snapshot, partition_.name()) == nullptr &&
         dataset::is_path_used(view_.snapshot, partition_.name())) {
       return add_missed_entry(

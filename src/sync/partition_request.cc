@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/s3_url.h"
+#include "dataset/name_patterns.h"
 #include "input/file_names.h"
 #include "storage/url.h"
 
@@ -37,6 +39,15 @@ void erase_linked_inputs(const Strings& given_urls, Strings& urls) {
     const std::string target =
         resolved_urls.contains(url) ? url : storage::normalize_url(url).value_or(url);
     return target != url && all_urls.contains(target);
+  });
+}
+
+// A file's own URL in --allow-overlap is about the content that its command has seen.
+void erase_recorded_admissions(const Strings& given_patterns, Strings& patterns) {
+  const absl::flat_hash_set<std::string_view> given(given_patterns.begin(), given_patterns.end());
+  erase_strings(patterns, [&](const std::string& pattern) {
+    return (pattern.starts_with('/') || is_s3_url(pattern)) && !dataset::has_wildcard(pattern) &&
+           !given.contains(pattern);
   });
 }
 
@@ -92,9 +103,8 @@ proto::JobRequest merge_requests(const PartitionTarget& target, const proto::Par
   request.clear_deadline_unix_ms();
   request.clear_expected_record_count();
   if (partition.outputs().empty() && !partition.is_expired()) {
-    const bool changes_count =
-        given.has_expected_record_count() || (target.is_named && given.allow_empty());
-    const proto::JobRequest& declared = changes_count ? given : partition.request();
+    const proto::JobRequest& declared =
+        given.has_expected_record_count() ? given : partition.request();
     if (declared.has_expected_record_count()) {
       request.set_expected_record_count(declared.expected_record_count());
     }
@@ -141,6 +151,8 @@ proto::JobRequest make_listing_request(const PartitionTarget& target,
     // claim applies the recorded policy, and reports both kinds as pending.
     request.mutable_input_options()->set_max_bad_file_count(UINT32_MAX);
     request.mutable_input_options()->set_duplicate_files(proto::DUPLICATES_KEEP);
+    erase_recorded_admissions(given.input_options().overlap_patterns(),
+                              *request.mutable_input_options()->mutable_overlap_patterns());
   }
   return request;
 }

@@ -17,6 +17,7 @@
 #include "sync/partition_candidates.h"
 #include "sync/partition_gaps.h"
 #include "sync/path_template.h"
+#include "sync/recorded_targets.h"
 #include "sync/series.h"
 
 namespace rangesort::sync {
@@ -47,6 +48,12 @@ class TargetSelector {
   }
 
  private:
+  // Whether the command sorts files that wait for one that names their partition.
+  bool releases_missed_files(const Candidate& candidate) const {
+    return candidate.target.is_named &&
+           !only_closes_gap(options_, candidate.target.name, candidate.key);
+  }
+
   bool is_selected(Candidate& candidate) const {
     PartitionTarget& target = candidate.target;
     const bool is_night = options_.night && candidate.key == found_.night_key;
@@ -63,8 +70,8 @@ class TargetSelector {
           is_earlier(match_partition_name(options_, last).value_or(last), candidate.key);
       if (target.is_preparation && !options_.job.prepare) return false;
     }
-    target.precedes_start =
-        !target.is_named && is_date_key(candidate.key) && candidate.key < found_.first_key;
+    target.precedes_start = !releases_missed_files(candidate) && is_date_key(candidate.key) &&
+                            candidate.key < found_.first_key;
     return true;
   }
 
@@ -160,7 +167,7 @@ class TargetSelector {
     // The outputs of a night that was missing at the adoption may have been merged and deleted.
     const auto adopted = found_.last_adopted_keys.find(dataset::remove_digits(candidate.key));
     const bool was_named =
-        candidate.target.is_named ||
+        releases_missed_files(candidate) ||
         (candidate.partition != nullptr && !candidate.partition->request().input_urls().empty());
     return !was_named && adopted != found_.last_adopted_keys.end() &&
                    is_earlier(candidate.key, adopted->second)

@@ -4,10 +4,13 @@
 #include <set>
 
 #include "base/s3_url.h"
+#include "base/shell_quoting.h"
 #include "client/input_paths.h"
 #include "dataset/input_owner.h"
 #include "dataset/name_patterns.h"
 #include "dataset/partition_order.h"
+#include "input/file_names.h"
+#include "input/input_listing.h"
 #include "sync/path_template.h"
 
 namespace rangesort::sync {
@@ -48,15 +51,30 @@ void add_template_inputs(const proto::DatasetSettings& settings, const proto::Pa
   }
 }
 
-// A partition that was only reported as missed has the format and the templates of the newest other
-// of its series. If it has files, it gets the patterns that all others have, as configured ones.
-proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
-                                      const proto::Partition& partition,
-                                      std::set<std::string>& original_urls) {
+// Returns the partitions of the same series that have recorded options, in order.
+std::vector<const proto::Partition*> list_models(const proto::DatasetSnapshot& snapshot,
+                                                 const proto::Partition& partition) {
   std::vector<const proto::Partition*> others = dataset::list_ordered_partitions(snapshot);
   std::erase_if(others, [&](const proto::Partition* other) {
     return other->series() != partition.series() || other->request().record_size() == 0;
   });
+  return others;
+}
+
+// Returns the entry of an input that has files and no output, or null.
+const proto::PendingFile* find_missed_files(const proto::Partition& partition) {
+  for (const proto::PendingFile& entry : partition.pending_files()) {
+    if (entry.reason() == proto::PendingFile::MISSED && !entry.is_absent()) return &entry;
+  }
+  return nullptr;
+}
+
+// A partition that was only reported as missed has the format and the templates of the newest other
+// of its series, and the patterns that all others have.
+proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
+                                      const proto::Partition& partition,
+                                      std::set<std::string>& original_urls) {
+  const std::vector<const proto::Partition*> others = list_models(snapshot, partition);
   if (others.empty()) return {};
   proto::JobRequest request = others.back()->request();
   request.clear_input_urls();
@@ -71,9 +89,7 @@ proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
     keep_common_patterns(other_options.include_patterns(), *options.mutable_include_patterns());
   }
   for (const proto::PendingFile& entry : partition.pending_files()) {
-    if (entry.reason() != proto::PendingFile::MISSED) continue;
-    request.add_input_urls(entry.file().url());
-    if (entry.is_absent()) options.clear_exclude_patterns();
+    if (entry.reason() == proto::PendingFile::MISSED) request.add_input_urls(entry.file().url());
   }
   add_template_inputs(snapshot.settings(), *others.back(), partition, *request.mutable_input_urls(),
                       original_urls);
@@ -125,6 +141,45 @@ Status add_declarations(const SyncOptions& options, PartitionTarget& target) {
   return {};
 }
 
+// Removes and returns the inherited exclusions that may be another partition's own: those of the
+// only other one, and all if they would wait for files that have not been seen.
+Strings take_unconfirmed_exclusions(const proto::DatasetSnapshot& snapshot,
+                                    const proto::Partition& partition, proto::JobRequest& request) {
+  Strings patterns;
+  if (partition.request().record_size() == 0 &&
+      (find_missed_files(partition) == nullptr || list_models(snapshot, partition).size() == 1)) {
+    patterns.Swap(request.mutable_input_options()->mutable_exclude_patterns());
+  }
+  return patterns;
+}
+
+// Refuses a file that one of `patterns` would skip, unless the command decides about it.
+Status check_unconfirmed_exclusions(const Strings& patterns, const PartitionTarget& target) {
+  for (const std::string& pattern : patterns) {
+    if (std::ranges::count(target.ended_exclusions, pattern) > 0) continue;
+    proto::JobRequest request = target.request;
+    request.set_allow_empty(true);
+    request.mutable_input_options()->add_exclude_patterns(pattern);
+    const auto drop_files = [](std::vector<proto::InputFile>& files) {
+      files.clear();
+      return Status();
+    };
+    RS_ASSIGN_OR_RETURN(const input::InputListing listing,
+                        input::inspect_inputs(request, {.filter_files = drop_files}));
+    for (const proto::SkippedFile& file : listing.provenance.skipped_files()) {
+      if (file.reason() != proto::SkippedFile::EXCLUDED ||
+          input::is_excluded(target.request.input_options(), file.url())) {
+        continue;
+      }
+      return make_path_error(StatusCode::kInvalidArgument, file.url(),
+                             "an exclusion of another partition matches path={0}; add --exclude "
+                             "{1} to skip it, or --end-exclusion {1} to sort it",
+                             file.url(), quote_argument(pattern));
+    }
+  }
+  return {};
+}
+
 Result<std::set<std::string>> match_partitions(const proto::DatasetSnapshot& snapshot,
                                                const std::vector<std::string>& globs) {
   std::set<std::string> names;
@@ -136,6 +191,16 @@ Result<std::set<std::string>> match_partitions(const proto::DatasetSnapshot& sna
 }
 
 }  // namespace
+
+bool only_closes_gap(const SyncOptions& options, const std::string& name, const std::string& key) {
+  const auto is_exact = [&](const std::string& glob) {
+    return !dataset::has_wildcard(glob) &&
+           (dataset::matches_partition(glob, name) || dataset::matches_partition(glob, key));
+  };
+  return options.job.allow_empty && !options.night &&
+         std::ranges::none_of(options.partition_globs, is_exact) &&
+         std::ranges::none_of(options.rebuilt_partitions, is_exact);
+}
 
 PartitionTarget make_recorded_target(const proto::DatasetSnapshot& snapshot,
                                      const proto::Partition& partition) {
@@ -169,9 +234,18 @@ Result<PartitionSelection> select_recorded_targets(const SyncOptions& options,
     if (!is_rebuilt && !names.contains(partition->name())) continue;
     PartitionTarget& target =
         selection.targets.emplace_back(make_recorded_target(snapshot, *partition));
+    const proto::PendingFile* const entry = find_missed_files(*partition);
+    if (entry != nullptr && partition->request().input_urls().empty() &&
+        only_closes_gap(options, partition->name(), partition->key())) {
+      target.missed_reason = entry->message();
+      target.precedes_start = partition->precedes_start();
+      continue;
+    }
     target.is_named = true;
     target.rebuilds_deleted_outputs = is_rebuilt;
+    const Strings patterns = take_unconfirmed_exclusions(snapshot, *partition, target.request);
     RS_RETURN_IF_ERROR(add_declarations(options, target));
+    target.refusal = check_unconfirmed_exclusions(patterns, target);
   }
   return selection;
 }

@@ -8,6 +8,10 @@
 
 namespace rangesort::sync {
 
+// Whether the command has --allow-empty, and at most a wildcard names the partition. It then sorts
+// no files that wait for a command that names them, since another system may have billed those.
+bool only_closes_gap(const SyncOptions& options, const std::string& name, const std::string& key);
+
 // Declares nothing: it admits no pending file.
 PartitionTarget make_recorded_target(const proto::DatasetSnapshot& snapshot,
                                      const proto::Partition& partition);

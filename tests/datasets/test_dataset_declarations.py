@@ -33,9 +33,9 @@ def test_expected_count_holds_until_the_first_commit(nights, extension):
     nights.check_complete()
 
 
-@pytest.mark.parametrize("options", [("--expect-records", 500), ("--allow-empty",)])
+@pytest.mark.parametrize("has_files", [True, False])
 @pytest.mark.parametrize("has_input", [True, False])
-def test_command_that_names_the_partition_changes_its_count(nights, options, has_input):
+def test_command_that_names_the_partition_changes_its_count(nights, has_files, has_input):
     def sync_partition(*options, **arguments):
         command = nights.get_sync_arguments() if has_input else (
             "dataset", "sync", "--output", nights.url, *nights.get_cluster_options())
@@ -45,7 +45,12 @@ def test_command_that_names_the_partition_changes_its_count(nights, options, has
     nights.run_sync(*COUNT, expected_status=2)
     nights.run_sync(expected_status=2)
     sync_partition(expected_status=2)
-    sync_partition(*options)
+    sync_partition("--allow-empty", expected_status=2)
+    nights.run_sync(expected_status=2)
+    if not has_files:
+        nights.delete_file(f"{DAY}/a.dat")
+        nights.expected_files.clear()
+    sync_partition(*(("--expect-records", 500) if has_files else ("--allow-empty",)))
     nights.check_complete()
 
 
@@ -102,7 +107,8 @@ def test_own_command_repeats_or_ends_a_recorded_exclusion(nights, option):
     nights.run_nightly(DAY, "--exclude", "b.*", *COUNT, expected_status=2)
     result = nights.run_nightly(DAY, "--allow-empty", expected_status=2)
     assert f"{option} 'b.*'" in result.stderr and nights.list_outputs() == []
-    nights.run_nightly(DAY, "--allow-empty", option, "b.*")
+    record_count = 1000 if option == "--end-exclusion" else 500
+    nights.run_nightly(DAY, "--expect-records", record_count, option, "b.*")
     if option == "--end-exclusion":
         nights.expected_files[f"{DAY}/b.dat"] = records
     nights.check_complete()

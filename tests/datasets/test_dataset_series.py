@@ -7,7 +7,7 @@ import pytest
 
 from support.datasets import Dataset
 from support.nights import DAYS
-from support.pending_files import list_pending_files
+from support.pending_files import list_pending_files, run_step
 from support.records import KEY
 
 FIRST, SECOND, THIRD, FOURTH = DAYS[:4]
@@ -302,3 +302,83 @@ def test_documented_command_closes_a_gap_without_an_input(dataset, input_templat
                                 dataset.url, "--partition", SECOND, "--allow-empty")
     run_templates(dataset, [input_template], "sorted")
     dataset.check_records(parts, "--strict")
+
+
+def continue_partitions(dataset, glob, *options, **arguments):
+    return dataset.cluster.run_command("dataset", "sync", *dataset.get_cluster_options(),
+                                       "--output", dataset.url, "--partition", glob, *options,
+                                       **arguments)
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("is_short", [False, True])
+def test_step_closes_a_night_whose_input_a_later_one_has_taken(dataset, is_short):
+    def run_nightly(day, *options, **arguments):
+        dataset.cluster.run_command(
+            "dataset", "nightly", *dataset.get_cluster_options(), "--key", KEY, "--stable",
+            "--input", dataset.get_file_url("inbox"), "--output", f"{dataset.url}/{day}", *options,
+            **arguments)
+
+    parts = [dataset.deliver_file("inbox/a.dat")]
+    run_nightly(FIRST)
+    dataset.delete_file("inbox/a.dat")
+    if is_short:
+        parts.append(dataset.deliver_file("inbox/b.dat"))
+    run_nightly(SECOND, "--expect-records", 1000, expected_status=2)
+    parts.append(dataset.deliver_file("inbox/c.dat"))
+    run_templates(dataset, ["inbox"], "sorted", "--partition", THIRD)
+    parts.append(dataset.deliver_file("inbox/late.dat"))
+    run_step(dataset, "inbox", "add")
+    run_nightly(THIRD)
+    assert dataset.check_records(parts, "--strict") == ""
+    assert count_records(dataset)[SECOND] == 0
+
+
+def test_missed_date_follows_a_move_of_the_input(dataset):
+    parts = [dataset.deliver_file(f"{day}/a.dat") for day in (FIRST, THIRD)]
+    dataset.run_sync(expected_status=4)
+    moved = Dataset(dataset.cluster, input_directory="moved")
+    (dataset.storage.root / "scans").rename(dataset.storage.root / "moved")
+    dataset.declare_move(moved)
+    assert list_pending_files(moved) == [(SECOND, "missed")]
+    parts.insert(1, moved.deliver_file(f"{SECOND}/a.dat"))
+    continue_partitions(dataset, SECOND)
+    moved.run_sync()
+    assert dataset.check_records(parts, "--strict") == ""
+
+
+@pytest.mark.parametrize("option", ["--exclude", "--end-exclusion"])
+@pytest.mark.parametrize("is_gap", [False, True])
+def test_missed_night_is_refused_for_a_doubtful_exclusion(dataset, is_gap, option):
+    parts = []
+    for day in (FIRST, THIRD) if is_gap else (THIRD,):
+        parts.append(dataset.deliver_file(f"{day}/a.dat"))
+        dataset.run_sync("--partition", day, "--exclude", "b.dat")
+    if is_gap:
+        dataset.run_sync(expected_status=4)
+    files = [dataset.deliver_file(f"{SECOND}/{name}.dat") for name in "ab"]
+    if not is_gap:
+        dataset.run_sync(expected_status=4)
+    for _ in range(2):
+        assert f"{option} b.dat" in continue_partitions(dataset, SECOND, expected_status=2).stderr
+    continue_partitions(dataset, SECOND, option, "b.dat")
+    parts[-1:-1] = files[:1] if option == "--exclude" else files
+    assert dataset.check_records(parts, "--strict") == ""
+
+
+@pytest.mark.parametrize("has_input", [False, True])
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_wildcard_that_closes_gaps_sorts_nothing_before_the_start(dataset, is_expired, has_input):
+    deliveries = [dataset.deliver_file(f"{day}/a.dat") for day in (FIRST, SECOND, THIRD, DAYS[4])]
+    dataset.run_sync("--partition", THIRD)
+    dataset.run_sync(expected_status=4)
+    if is_expired:
+        dataset.run_command("expire", "--partition", SECOND)
+    expected_status = 0 if is_expired else 4
+    if has_input:
+        dataset.run_sync("--partition", "2027-*", "--allow-empty", expected_status=expected_status)
+    else:
+        continue_partitions(dataset, "2027-*", "--allow-empty", expected_status=expected_status)
+    dataset.run_sync(expected_status=expected_status)
+    assert list_pending_files(dataset) == ([] if is_expired else [(SECOND, "missed")])
+    dataset.check_records(deliveries[2:])

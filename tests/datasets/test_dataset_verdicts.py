@@ -111,6 +111,30 @@ def test_recorded_admission_does_not_keep_both_contents_of_a_later_correction(da
         parts.append(changed)
 
 
+@pytest.mark.parametrize("name", ["b.dat", "b [1]*.dat"])
+def test_admission_does_not_cover_later_content_at_its_url(dataset, records, name):
+    path = f"{FIRST}/{name}"
+    dataset.deliver_file(path, records[:300])
+    dataset.run_sync(expected_status=4)
+    run_step(dataset, path, "add")
+    dataset.deliver_file(path, np.vstack([records, make_scans(50)]))
+    check_pending(dataset, (path, "overlapping"), options=REPLACE)
+    dataset.check_records([records, records[:300]])
+
+
+@pytest.mark.parametrize("is_misdelivered", [True, False])
+def test_changed_copy_replaces_its_original_only_if_they_overlap(dataset, records, is_misdelivered):
+    path = f"{SECOND}/a.dat"
+    dataset.deliver_file(path, records)
+    dataset.run_sync()
+    changed = dataset.deliver_file(
+        path, make_scans() if is_misdelivered else np.vstack([records[:-5], make_scans(5)]))
+    check_pending(dataset, (path, "changed"), options=REPLACE)
+    assert ("replace" in get_steps(dataset, path)) != is_misdelivered
+    run_step(dataset, path, "add" if is_misdelivered else "replace")
+    assert dataset.check_records([records, changed] if is_misdelivered else [changed]) == ""
+
+
 def test_step_of_one_changed_file_names_the_others_that_it_replaces(dataset):
     paths = [f"{FIRST}/{name}.dat" for name in "abc"]
     old = [dataset.deliver_file(path) for path in paths]
