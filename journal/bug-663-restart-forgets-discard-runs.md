@@ -1,14 +1,26 @@
 # Bug 663: restart forgets discard runs
 
-State: open
+State: fixed
 
 Class: hang
 
-Cause: Draining workers
-
-Known issue: A coordinator restart forgets `drain --discard-runs`, so the worker waits again without limit.
-
 Found in release 2.0 by the model tester "history". It is what release 2.0 left of [bug 95](bug-095-drain-drops-runs.md).
+
+## Symptom
+
+After a coordinator restart, a worker that was drained with `--discard-runs` waited again without limit.
+
+## Cause
+
+The log recorded the drain, but not the option.
+
+## Fix
+
+The same record has `discarding_incarnations`, from which each new session takes the option.
+
+## Cost
+
+One new field in the state log.
 
 ## Tests
 

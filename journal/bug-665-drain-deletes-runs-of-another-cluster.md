@@ -1,14 +1,26 @@
 # Bug 665: drain deletes runs of another cluster
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Draining workers
-
-Known issue: A drain deletes the runs of another cluster's stopped worker in a shared scratch directory.
-
 Found in release 2.0 by the model tester "guards".
+
+## Symptom
+
+A drain deleted the runs of another cluster's stopped worker in a shared scratch directory.
+
+## Cause
+
+`delete_all_files` had its own rule, which asked only whether a subdirectory was held on another host.
+
+## Fix
+
+A drain deletes an abandoned subdirectory's files only if the worker could take it over (`ScratchOwnership::may_take`).
+
+## Cost
+
+Another cluster's abandoned runs stay on a drained host until that cluster deletes them or they expire. Finding such runs costs one request to the leader.
 
 ## Tests
 

@@ -1,14 +1,26 @@
 # Bug 666: drain refuses live worker after restart
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Draining workers
-
-Known issue: Just after a coordinator restart, `drain` of a live worker exits with 2 and does nothing.
-
 Found in release 2.0 by the model tester "core-leads".
+
+## Symptom
+
+Just after a coordinator restart, `drain` of a live worker exited with 2.
+
+## Cause
+
+The leader refused a worker that it was still awaiting, and the client resolved the name among the workers that had already reconnected.
+
+## Fix
+
+The leader resolves the name. Unless the id of a connected worker is given, it holds the request until every awaited worker has arrived or is overdue. Retrying in the client was rejected: it cannot tell whether a second worker of that name is still awaited.
+
+## Cost
+
+After a restart, `drain` may wait about 6 s. A drain by name needs a coordinator of this release.
 
 ## Tests
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <vector>
 
 #include "proto/worker_state.h"
 
@@ -19,31 +18,12 @@ Result<proto::ClientReply> list_workers(CoordinatorClient& client) {
   return client.send_request(request);
 }
 
-// A replaced worker may have had the same name. Without a match, the text is taken for an id.
-Result<std::string> resolve_worker_id(CoordinatorClient& client, const std::string& id_or_name) {
-  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, list_workers(client));
-  std::vector<std::string> ids;
-  for (const proto::WorkerStatus& worker : reply.workers()) {
-    if (worker.worker_id() == id_or_name) return id_or_name;
-    if (!id_or_name.empty() && worker.name() == id_or_name &&
-        worker.state() != proto::kWorkerLost && worker.state() != proto::kWorkerDrained) {
-      ids.push_back(worker.worker_id());
-    }
-  }
-  if (ids.size() > 1) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "worker_count={} have name={}; pass one of their ids: {}", ids.size(),
-                      id_or_name, fmt::join(ids, " "));
-  }
-  return ids.empty() ? id_or_name : ids.front();
-}
-
 }  // namespace
 
 Result<proto::WorkerStatus> start_drain(CoordinatorClient& client, const std::string& id_or_name,
                                         bool discards_runs) {
   proto::ClientRequest request;
-  RS_ASSIGN_OR_RETURN(*request.mutable_drain_worker_id(), resolve_worker_id(client, id_or_name));
+  request.set_drain_worker_id(id_or_name);
   request.set_discards_runs(discards_runs);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));
   if (reply.workers_size() != 1) {

@@ -330,6 +330,9 @@ void apply_log_record(const LogRecord& record, PersistentState& state) {
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
     (*state.mutable_drained_incarnations())[worker_id] = incarnation;
   }
+  for (const auto& [worker_id, incarnation] : record.discarding_incarnations()) {
+    (*state.mutable_discarding_incarnations())[worker_id] = incarnation;
+  }
   for (const auto& [worker_id, verdict] : record.slow_verdicts()) {
     (*state.mutable_slow_verdicts())[worker_id] = verdict;
   }

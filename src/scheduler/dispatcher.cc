@@ -278,14 +278,17 @@ void Dispatcher::handle_session_closed(SessionId session_id) {
   }
 }
 
-// Ends the session of a worker that is silent or drained.
+// Ends the session of a worker that is silent or drained. A hung attempt may never end, and no task
+// counts on it, so it delays no drain.
 void Dispatcher::check_session(Worker& worker) {
   const Duration silence = cluster_.health.get_silence(worker.index);
   if (silence > kPolicy.session_timeout) {
     context_.add_effect(CloseSession{worker.session_id});
     remove_worker(worker, fmt::format("no heartbeat for {} ms", silence.count()));
   } else if (worker.draining && !worker.was_told_to_exit && cluster_.is_responsive(worker.index) &&
-             cluster_.attempts.get_attempts_on(worker.index).empty() &&
+             std::ranges::all_of(
+                 cluster_.attempts.get_attempts_on(worker.index),
+                 [&](const Attempt* attempt) { return cluster_.attempts.is_hung(*attempt); }) &&
              !(execution_ && execution_->needs_worker(worker)) &&
              find_job_to_relocate(worker) == nullptr) {
     worker.was_told_to_exit = true;

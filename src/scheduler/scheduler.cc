@@ -7,6 +7,7 @@
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "proto/record_sizes.h"
+#include "proto/run_storage.h"
 #include "scheduler/dispatcher.h"
 #include "scheduler/jobs/job_admission.h"
 #include "scheduler/jobs/job_migration.h"
@@ -84,16 +85,100 @@ class Scheduler::Implementation {
     return {};
   }
 
-  Status drain_worker(const std::string& worker_id, bool discards_runs) {
-    Worker* worker = cluster.workers.find_by_id(worker_id);
-    if (worker == nullptr || !worker->is_connected()) {
-      return make_error(StatusCode::kNotFound, "worker_id={} is not connected", worker_id);
+  // Returns the one connected worker with this id or name, or null while an awaited worker may have
+  // it. A replaced worker may have had the same name.
+  Result<Worker*> resolve_worker(const std::string& id_or_name) {
+    WorkerTable& workers = cluster.workers;
+    Worker* match = workers.find_by_id(id_or_name);
+    if (match != nullptr && match->is_connected()) return match;
+    if (std::ranges::any_of(context.get_state().worker_ids(), [&](const std::string& id) {
+          return workers.is_awaited(id) && !workers.get_overdue_time(id);
+        })) {
+      return nullptr;
     }
-    dispatcher.start_draining(*worker, discards_runs);
+    std::vector<std::string> ids;
+    for (const Worker& worker : workers.get_workers()) {
+      if (worker.is_connected() && !id_or_name.empty() && worker.hello.name() == id_or_name) {
+        ids.push_back(worker.get_id());
+      }
+    }
+    if (match != nullptr || ids.empty()) {
+      return make_error(StatusCode::kNotFound, "worker_id={} is not connected", id_or_name);
+    }
+    if (ids.size() > 1) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "worker_count={} have name={}; pass one of their ids: {}", ids.size(),
+                        id_or_name, fmt::join(ids, " "));
+    }
+    return workers.find_by_id(ids.front());
+  }
+
+  // Returns false if the request must wait for workers that reconnect.
+  bool try_answer_drain(RequestId request_id, const proto::ClientRequest& request) {
+    const Result<Worker*> resolved = resolve_worker(request.drain_worker_id());
+    if (!resolved.ok()) {
+      context.send_error(request_id, resolved.status());
+      return true;
+    }
+    if (*resolved == nullptr) return false;
+    Worker& worker = **resolved;
+    dispatcher.start_draining(worker, request.discards_runs());
     proto::LogRecord record;
-    (*record.mutable_drained_incarnations())[worker_id] = worker->hello.incarnation();
+    (*record.mutable_drained_incarnations())[worker.get_id()] = worker.hello.incarnation();
+    if (worker.discards_runs) {
+      *record.mutable_discarding_incarnations() = record.drained_incarnations();
+    }
     context.append_record(std::move(record));
-    return {};
+    SendReply effect{request_id};
+    *effect.reply.add_workers() = get_worker_status(worker);
+    context.run_when_durable([this, effect] { context.add_effect(effect); });
+    return true;
+  }
+
+  void answer_pending_drains() {
+    std::erase_if(pending_drains,
+                  [&](const auto& entry) { return try_answer_drain(entry.first, entry.second); });
+  }
+
+  // Returns why the worker's drain waits and what ends that, or an empty string.
+  std::string describe_drain_wait(const Worker& worker) const {
+    JobExecution* execution = dispatcher.get_execution();
+    const auto describe_failure = [](const proto::JobRecord& job, std::string_view cause) {
+      return fmt::format(
+          "it holds runs of job_id={} that cannot be moved: {}; `drain --discard-runs` or `cancel` "
+          "deletes them",
+          job.job_id(), cause);
+    };
+    const proto::JobRecord* job = dispatcher.find_job_to_relocate(worker);
+    if (job != nullptr) {
+      if (const auto failure = worker.failed_relocations.find(job->job_id());
+          failure != worker.failed_relocations.end()) {
+        return describe_failure(*job, failure->second.cause);
+      }
+    }
+    if (execution == nullptr || !worker.draining || !worker.is_connected()) return "";
+    const proto::JobRecord& running_job = execution->get_job();
+    if (job != nullptr && job != &running_job) {
+      return fmt::format(
+          "it may hold runs of job_id={}, which move after the running job; `cancel` deletes them",
+          job->job_id());
+    }
+    const bool needs_target =
+        job != nullptr ||
+        (running_job.phase() != proto::COMMIT && !worker.discards_runs &&
+         !proto::has_run_storage(running_job) && execution->count_runs_on(worker.index) > 0);
+    return needs_target && !has_target_worker(cluster, running_job)
+               ? describe_failure(running_job, "no other worker can recompute them")
+               : "";
+  }
+
+  proto::WorkerStatus get_worker_status(const Worker& worker) const {
+    proto::WorkerStatus status = build_worker_status(cluster, worker);
+    if (JobExecution* execution = dispatcher.get_execution()) {
+      execution->fill_worker_status(worker, status);
+    }
+    if (status.problem().empty()) status.set_problem(describe_drain_wait(worker));
+    return status;
   }
 
   void add_waiter(RequestId request_id, const proto::JobRecord& job,
@@ -132,6 +217,7 @@ class Scheduler::Implementation {
   JobRegistry registry;
   Dispatcher dispatcher;
   std::map<RequestId, Waiter> waiters;
+  std::map<RequestId, proto::ClientRequest> pending_drains;
 };
 
 Scheduler::Scheduler(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
@@ -204,17 +290,11 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
         return true;
       }
       case Request::kDrainWorkerId:
-        RS_RETURN_IF_ERROR(self.drain_worker(request.drain_worker_id(), request.discards_runs()));
-        [[fallthrough]];
-      case Request::kListWorkers:
-        for (auto& status : get_worker_statuses()) {
-          if (request.has_list_workers() || status.worker_id() == request.drain_worker_id()) {
-            *effect.reply.add_workers() = std::move(status);
-          }
-        }
-        if (request.has_list_workers()) return true;
-        self.context.run_when_durable([&self, effect] { self.context.add_effect(effect); });
+        if (!self.try_answer_drain(request_id, request)) self.pending_drains[request_id] = request;
         return false;
+      case Request::kListWorkers:
+        for (auto& status : get_worker_statuses()) *effect.reply.add_workers() = std::move(status);
+        return true;
       case Request::kCancelJobId: {
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.cancel_job_id()));
         RS_RETURN_IF_ERROR(self.cancel_job(*job));
@@ -236,6 +316,7 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
 
 void Scheduler::handle_request_abandoned(RequestId request_id) {
   implementation_->waiters.erase(request_id);
+  implementation_->pending_drains.erase(request_id);
   implementation_->dispatcher.abandon_batch(request_id);
 }
 
@@ -270,6 +351,7 @@ void Scheduler::record_refusal(proto::Refusal refusal) {
 }
 
 std::vector<Effect> Scheduler::take_effects() {
+  implementation_->answer_pending_drains();
   implementation_->dispatcher.dispatch_work();
   implementation_->answer_waiters();
   return implementation_->context.take_effects();
@@ -352,25 +434,10 @@ std::vector<proto::JobStatus> Scheduler::get_job_statuses() const {
 
 std::vector<proto::WorkerStatus> Scheduler::get_worker_statuses() const {
   const Cluster& cluster = implementation_->cluster;
-  JobExecution* execution = implementation_->dispatcher.get_execution();
   std::vector<proto::WorkerStatus> statuses;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (cluster.health.get_silence(worker.index) > proto::kLostWorkerRetention) continue;
-    statuses.push_back(build_worker_status(cluster, worker));
-    if (execution != nullptr) execution->fill_worker_status(worker, statuses.back());
-    const proto::JobRecord* job = implementation_->dispatcher.find_job_to_relocate(worker);
-    if (job == nullptr || !statuses.back().problem().empty()) continue;
-    if (const auto failure = worker.failed_relocations.find(job->job_id());
-        failure != worker.failed_relocations.end()) {
-      statuses.back().set_problem(fmt::format(
-          "it holds runs of job_id={} that cannot be moved: {}; `drain --discard-runs` or `cancel` "
-          "deletes them",
-          job->job_id(), failure->second.cause));
-    } else if (execution != nullptr && job != &execution->get_job()) {
-      statuses.back().set_problem(fmt::format(
-          "it may hold runs of job_id={}, which move after the running job; `cancel` deletes them",
-          job->job_id()));
-    }
+    statuses.push_back(implementation_->get_worker_status(worker));
   }
   add_earlier_lost_workers(implementation_->context, implementation_->cluster.workers, statuses);
   return statuses;

@@ -360,9 +360,10 @@ std::set<uint64_t> ScratchSpace::list_abandoned_run_set_ids() const {
 Status ScratchSpace::delete_all_files() {
   Status first_error;
   for (const auto& [owner, files] : list_abandoned_directories(root_paths_, first_error)) {
-    const Result<bool> is_held = ownership_.is_held_elsewhere(owner);
-    first_error.Update(is_held.status());
-    if (!is_held.value_or(true)) delete_files(files, first_error);
+    const Result<bool> may_take =
+        ownership_.may_take(owner, std::ranges::any_of(files, &OwnedFile::is_run));
+    first_error.Update(may_take.status());
+    if (may_take.value_or(false)) delete_files(files, first_error);
   }
   const MutexLock lock(&mutex_);
   for (const LockedDirectory& directory : directories_) {

@@ -116,8 +116,8 @@ class ScratchSpace {
   // Returns the sets that have runs in those of this cluster.
   std::set<uint64_t> list_abandoned_run_set_ids() const;
 
-  // Deletes the runs and temporary files of this worker, and all abandoned ones. Returns an error
-  // if any may remain.
+  // Deletes the runs and temporary files of this worker, and the abandoned ones that it could take
+  // over, which excludes another cluster's runs. Returns an error if any may remain.
   Status delete_all_files();
 
   // Deletes the files whose deletion failed, as it does while a disk is read-only or unmounted.

@@ -198,3 +198,21 @@ def test_drain_waits_for_a_restart_of_the_only_other_worker(cluster):
     assert old_worker.wait_for_exit() == 0
     assert cluster.run_job(job)["maps"]["reruns"] == 0
     check_output(job)
+
+
+def test_drain_keeps_the_runs_of_a_job_that_failed_without_cuts(cluster):
+    [old_worker] = cluster.start(1, "--scratch-limit", "15MB")
+    records = make_random_records(400_000)
+    cluster.storage.write_file("input/a.dat", records[:100_000].tobytes())
+    job = Job(cluster.storage, records, key="0:10")
+    job_id = prepare_job(cluster, job)["job_id"]
+    run_count = len(old_worker.list_run_files())
+    cluster.storage.write_file("input/b.dat", records[100_000:].tobytes())
+    assert cluster.run_job(job, expected_status=1)["error"]["code"] == "scratch_exhausted"
+    drain_worker(cluster, old_worker)
+    assert "no other worker" in check_drain_waits(cluster, old_worker, job_id)
+    [new_worker] = cluster.start(1)
+    assert old_worker.wait_for_exit() == 0
+    assert len(new_worker.list_run_files()) >= run_count > 0
+    assert cluster.run_job(job)["maps"]["reruns"] == 0
+    check_output(job)

@@ -70,9 +70,12 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   RS_CHECK(!worker.is_connected());
   ++host.connected_count;
   worker.host_index = host.index;
-  const auto& drained = context_.get_state().drained_incarnations();
-  worker.draining =
-      drained.contains(hello.worker_id()) && drained.at(hello.worker_id()) == hello.incarnation();
+  const auto is_listed = [&](const auto& incarnations) {
+    const auto entry = incarnations.find(hello.worker_id());
+    return entry != incarnations.end() && entry->second == hello.incarnation();
+  };
+  worker.draining = is_listed(context_.get_state().drained_incarnations());
+  worker.discards_runs = is_listed(context_.get_state().discarding_incarnations());
   const auto& verdicts = context_.get_state().slow_verdicts();
   const auto verdict = verdicts.find(hello.worker_id());
   worker.slow_verdict_time.reset();
@@ -81,7 +84,6 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
     worker.slow_verdict_time =
         std::min(convert_to_instant(verdict->second.unix_ms()), context_.get_now());
   }
-  worker.discards_runs &= worker.hello.incarnation() == hello.incarnation();
   worker.hello = hello;
   worker.hello.clear_running_attempts();
   worker.hello.clear_unacknowledged_results();

@@ -6,6 +6,7 @@
 #include "partition/identity_hash.h"
 #include "proto/job_error.h"
 #include "scheduler/jobs/map_messages.h"
+#include "scheduler/jobs/run_relocation.h"
 
 namespace rangesort::scheduler {
 
@@ -37,7 +38,7 @@ bool RunRecovery::has_available_copy(RunName name) const {
 }
 
 bool RunRecovery::needs_holder(const Worker& worker) const {
-  return are_runs_required_ &&
+  return are_runs_required_ && !may_discard_runs(job_.cluster, job_.job, worker) &&
          std::ranges::any_of(runs_.get_runs_on(worker.index), [&](RunName name) {
            return runs_.find_best_holder(name) == worker.index && !storage_.needs_no_holder(name);
          });

@@ -13,6 +13,17 @@
 namespace rangesort::scheduler {
 namespace {
 
+// A map waits for cuts, but its runs are valid under any. So a job without cuts has one partition.
+std::shared_ptr<const proto::CoordinatorMessage> create_relocation_context(
+    const proto::JobRecord& job) {
+  auto message = std::make_shared<proto::CoordinatorMessage>(
+      *create_context_message(job, /*requests_inventory=*/true));
+  message->mutable_job_context()->mutable_partitioning();
+  return message;
+}
+
+}  // namespace
+
 bool has_target_worker(const Cluster& cluster, const proto::JobRecord& job) {
   return cluster.workers.is_awaiting_workers() ||
          std::ranges::any_of(cluster.workers.get_workers(), [&](const Worker& worker) {
@@ -20,14 +31,15 @@ bool has_target_worker(const Cluster& cluster, const proto::JobRecord& job) {
          });
 }
 
-}  // namespace
+bool may_discard_runs(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker) {
+  return worker.discards_runs && !has_target_worker(cluster, job);
+}
 
 bool needs_relocation(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker) {
-  return !job.released() && job.has_plan() && job.has_partitioning() &&
-         job.phase() != proto::COMMIT && !job.mapped_splits().empty() &&
+  return !job.released() && job.phase() != proto::COMMIT && !job.mapped_splits().empty() &&
          worker.run_set_ids.contains(job.run_set_id()) &&
          !worker.relocated_job_ids.contains(job.job_id()) &&
-         (!worker.discards_runs || has_target_worker(cluster, job));
+         !may_discard_runs(cluster, job, worker);
 }
 
 bool is_relocation_due(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker,
@@ -35,7 +47,7 @@ bool is_relocation_due(const Cluster& cluster, const proto::JobRecord& job, cons
   const auto failure = worker.failed_relocations.find(job.job_id());
   if (failure == worker.failed_relocations.end()) return true;
   const Instant failure_time = failure->second.time;
-  return has_target_worker(cluster, job) &&
+  return (proto::has_run_storage(job) || has_target_worker(cluster, job)) &&
          (now - failure_time >= kPolicy.hang_timeout ||
           std::ranges::any_of(cluster.workers.get_workers(),
                               [&](const Worker& other) { return other.join_time > failure_time; }));
@@ -46,7 +58,7 @@ RunRelocation::RunRelocation(Context& context, Cluster& cluster, const proto::Jo
       cluster_(cluster),
       job_id_(job.job_id()),
       run_set_id_(job.run_set_id()),
-      context_message_(create_context_message(job, /*requests_inventory=*/true)) {
+      context_message_(create_relocation_context(job)) {
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (worker.is_connected()) handle_worker_joined(cluster.workers.get_worker(worker.index));
   }
@@ -82,23 +94,32 @@ std::set<RunName> RunRelocation::list_missing_names(const proto::JobRecord& job)
   return missing_names;
 }
 
-bool RunRelocation::advance_uploads(const proto::JobRecord& job) {
-  if (!std::exchange(has_requested_uploads_, true) && proto::has_run_storage(job)) {
-    upload_progress_time_ = context_.get_now();
-    const std::set<RunName> missing_names = list_missing_names(job);
-    for (const auto& [index, names] : run_names_by_worker_) {
-      const Worker& worker = cluster_.workers.get_worker(index);
-      proto::RunStorageRequest request;
-      for (const RunName name : names) {
-        if (cluster_.is_responsive(index) && missing_names.contains(name) &&
-            upload_sessions_.emplace(name, worker.session_id).second) {
-          request.add_uploaded_run_names(name);
-        }
-      }
-      if (request.uploaded_run_names().empty()) continue;
-      send_run_storage_request(context_, job, worker, std::move(request));
+// Asks each draining holder once per session, whenever its drain starts.
+void RunRelocation::request_uploads(const proto::JobRecord& job) {
+  std::optional<std::set<RunName>> missing_names;
+  for (const auto& [index, names] : run_names_by_worker_) {
+    const Worker& worker = cluster_.workers.get_worker(index);
+    if (!worker.draining || !cluster_.is_responsive(index) ||
+        !requested_sessions_.insert(worker.session_id).second) {
+      continue;
     }
+    if (!missing_names) missing_names = list_missing_names(job);
+    proto::RunStorageRequest request;
+    for (const RunName name : names) {
+      if (!missing_names->contains(name)) continue;
+      SessionId& session_id = upload_sessions_[name];
+      if (cluster_.workers.find_by_session(session_id) != nullptr) continue;
+      session_id = worker.session_id;
+      request.add_uploaded_run_names(name);
+    }
+    if (request.uploaded_run_names().empty()) continue;
+    upload_progress_time_ = context_.get_now();
+    send_run_storage_request(context_, job, worker, std::move(request));
   }
+}
+
+bool RunRelocation::advance_uploads(const proto::JobRecord& job) {
+  if (proto::has_run_storage(job)) request_uploads(job);
   return context_.get_now() - upload_progress_time_ < kPolicy.hang_timeout &&
          std::ranges::any_of(upload_sessions_, [&](const auto& entry) {
            return cluster_.workers.find_by_session(entry.second) != nullptr;

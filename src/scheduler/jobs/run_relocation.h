@@ -12,8 +12,15 @@
 
 namespace rangesort::scheduler {
 
-// Whether the draining `worker` may hold runs that the job will need. If it discards runs, only
-// those count that another worker can recompute.
+// Whether a worker that could recompute runs of the job is connected or awaited.
+bool has_target_worker(const Cluster& cluster, const proto::JobRecord& job);
+
+// Whether the draining `worker` gives up its runs of the job, running or not: it was drained with
+// --discard-runs, and no other worker can recompute them.
+bool may_discard_runs(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker);
+
+// Whether the draining `worker` may hold runs that the job will need, and may not discard them.
+// Runs outlast the job's plan and cuts.
 bool needs_relocation(const Cluster& cluster, const proto::JobRecord& job, const Worker& worker);
 
 // Whether such a relocation should start: a failed one is repeated once another worker has joined,
@@ -53,6 +60,7 @@ class RunRelocation {
 
  private:
   std::set<RunName> list_missing_names(const proto::JobRecord& job) const;
+  void request_uploads(const proto::JobRecord& job);
   // Returns true while a holder has yet to answer.
   bool advance_uploads(const proto::JobRecord& job);
   void create_tasks(const proto::JobRecord& job);
@@ -67,7 +75,7 @@ class RunRelocation {
   const std::shared_ptr<const proto::CoordinatorMessage> context_message_;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<WorkerIndex, std::vector<RunName>> run_names_by_worker_;
-  bool has_requested_uploads_ = false;
+  std::set<SessionId> requested_sessions_;  // Those of draining holders that were asked to upload.
   // By run name, the session that uploads it, until that or an earlier one of the session fails.
   std::map<RunName, SessionId> upload_sessions_;
   Instant upload_progress_time_;

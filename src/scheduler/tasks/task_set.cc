@@ -120,10 +120,23 @@ bool TaskSet::can_take_tasks(const Worker& worker) const {
          !slots_.is_blocked(worker, kPolicy.hang_timeout);
 }
 
+void TaskSet::handle_loss(const Attempt& attempt) {
+  ++loss_counts_[attempt.identity.index()][attempt.worker_index];
+  update_queues(attempt.identity.index());
+}
+
+bool TaskSet::has_lost_repeatedly(const Worker& worker, uint32_t task_index) const {
+  const auto counts = loss_counts_.find(task_index);
+  return counts != loss_counts_.end() && counts->second.contains(worker.index) &&
+         counts->second.at(worker.index) >= kPolicy.max_task_failures;
+}
+
+// A worker in a crash loop is not awaited, since each departure would renew the wait.
 bool TaskSet::can_await_departed_worker(uint32_t task_index) const {
   const auto failures = failures_.find(task_index);
   return cluster_.workers.has_recent_departure([&](const Worker& worker) {
     return !slots_.fits_arena(worker) || lacks_arena(worker, task_index) ||
+           has_lost_repeatedly(worker, task_index) ||
            (failures != failures_.end() && failures->second.workers.contains(worker.index));
   });
 }
@@ -416,6 +429,7 @@ void TaskSet::handle_health_changed(WorkerIndex worker_index) {
 }
 
 void TaskSet::handle_success(const Attempt& attempt) {
+  loss_counts_.erase(attempt.identity.index());
   cluster_.health.record_success(attempt.worker_index, policy_.kind, attempt.start_time);
   outage_message_.clear();
   progress_time_ = context_.get_now();

@@ -110,7 +110,7 @@ class TaskSet {
   // Each of these takes an owned attempt that was removed from the attempt table. handle_failure
   // returns true if the task cannot succeed on any present worker.
   void handle_success(const Attempt& attempt);
-  void handle_loss(const Attempt& attempt) { update_queues(attempt.identity.index()); }
+  void handle_loss(const Attempt& attempt);
   bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure);
   // Counts the loss of a successful attempt's output. Its worker becomes the last resort for the
   // task, but has not failed at it.
@@ -150,6 +150,7 @@ class TaskSet {
   };
 
   const AttemptTable::AttemptList& get_attempts(uint32_t task_index) const;
+  bool has_lost_repeatedly(const Worker& worker, uint32_t task_index) const;
   void update_queues(uint32_t task_index);
   void track_attempt(Attempt& attempt);
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
@@ -186,6 +187,8 @@ class TaskSet {
   // Nothing can be assigned until a task is queued or Cluster::capacity_version changes.
   std::optional<uint64_t> searched_capacity_version_;
   std::map<uint32_t, TaskFailures> failures_;
+  // By task and worker, the attempts that ended without a result since the task last succeeded.
+  std::map<uint32_t, std::map<WorkerIndex, uint32_t>> loss_counts_;
   std::map<uint32_t, proto::TaskFailure> arena_failures_;
   Instant progress_time_;
   std::string outage_message_;

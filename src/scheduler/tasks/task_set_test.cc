@@ -406,6 +406,40 @@ TEST(PlacementTest, DrainTriesEachRunOnceWhileScratchIsFull) {
   EXPECT_FALSE(scenario.workers[0].was_told_to_exit);
 }
 
+TEST(PlacementTest, DrainOfTheLastWorkerKeepsRunsOfTheRunningJobUntilTheyAreDiscarded) {
+  Scenario scenario(1);
+  scenario.drain_worker(0);
+  scenario.run_for(1min);
+  EXPECT_FALSE(scenario.workers[0].was_told_to_exit);
+  EXPECT_NE(scenario.get_worker_status(0).problem().find("--discard-runs"), std::string::npos);
+  scenario.drain_worker(0, /*discards_runs=*/true);
+  scenario.run_for(1s);
+  EXPECT_TRUE(scenario.workers[0].was_told_to_exit);
+}
+
+TEST(PlacementTest, DiscardingDrainMovesRunsThatAnotherWorkerCanRecompute) {
+  Scenario scenario(4, 10);
+  scenario.drain_worker(0, /*discards_runs=*/true);
+  scenario.run_for(1500ms);
+  EXPECT_FALSE(scenario.workers[0].was_told_to_exit);
+  scenario.run_for(2s);
+  EXPECT_TRUE(scenario.workers[0].was_told_to_exit);
+}
+
+TEST(PlacementTest, DrainWaitsForAnAbortedAttemptOnlyUntilItIsHung) {
+  Scenario scenario(1);
+  scenario.workers[0].has_hung_maps = true;
+  scenario.lose_run(0);
+  scenario.run_for(10s);
+  ASSERT_TRUE(has_map(scenario.workers[0]));
+  scenario.cancel_job("job");
+  scenario.drain_worker(0);
+  scenario.run_for(kPolicy.progress_timeout / 2);
+  EXPECT_FALSE(scenario.workers[0].was_told_to_exit);
+  scenario.run_for(kPolicy.progress_timeout);
+  EXPECT_TRUE(scenario.workers[0].was_told_to_exit);
+}
+
 TEST(PlacementTest, NextWorkerOfHostReplacesUnusableOne) {
   constexpr WorkerIndex kWorkerCount = 1000;
   constexpr WorkerIndex kWorkersPerHost = 8;
