@@ -127,19 +127,22 @@ void DatasetChecker::retract_source(const proto::Transaction& transaction,
   const bool is_declared =
       is_withdrawn
           ? std::ranges::count(transaction.planned_retractions(), source.key(), get_key) > 0
-          : transaction.replaces_changed_files() && has_had_other_records(file);
+          : transaction.replaces_changed_files() &&
+                has_had_other_records(file, transaction.request().stable());
   world_.checker.check_condition(is_declared, "D3: no declaration retracts", file.url());
   retracted_records_.insert(get_records(file).begin(), get_records(file).end());
 }
 
-// Whether a URL has had both the records of `file` and others.
-bool DatasetChecker::has_had_other_records(const proto::SourceFile& file) const {
+// Whether a URL has had both the records of `file` and others. If `counts_order`, as in a stable
+// dataset, whose order of equal keys is that of its files, the same records reordered are others.
+bool DatasetChecker::has_had_other_records(const proto::SourceFile& file, bool counts_order) const {
   std::map<std::string, std::set<bool>> matches_by_url;
   const uint64_t checksum = compute_checksum(get_records(file));
   for (const ModelInput::Versions& files : world_.input.get_history()) {
     for (const auto& [url, version] : files) {
-      matches_by_url[url].insert(compute_checksum(world_.input.get_content(version).records) ==
-                                 checksum);
+      const std::vector<Record>& records = world_.input.get_content(version).records;
+      matches_by_url[url].insert(counts_order ? std::ranges::equal(records, get_records(file))
+                                              : compute_checksum(records) == checksum);
     }
   }
   return std::ranges::any_of(matches_by_url,
@@ -155,9 +158,9 @@ void DatasetChecker::check_completeness() {
       return std::ranges::binary_search(live_records, record) ||
              retracted_records_.contains(record);
     };
-    world_.checker.check_condition(
-        std::ranges::all_of(get_records(file), is_settled) || has_had_other_records(file),
-        "D4: the dataset lacks the records of", url);
+    world_.checker.check_condition(std::ranges::all_of(get_records(file), is_settled) ||
+                                       has_had_other_records(file, /*counts_order=*/false),
+                                   "D4: the dataset lacks the records of", url);
   }
 }
 

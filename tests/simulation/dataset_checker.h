@@ -37,7 +37,7 @@ class DatasetChecker {
   void commit_transaction(const proto::Commit& commit);
   void add_sources(const std::string& table_id);
   void retract_source(const proto::Transaction& transaction, const proto::Retraction& retraction);
-  bool has_had_other_records(const proto::SourceFile& file) const;
+  bool has_had_other_records(const proto::SourceFile& file, bool counts_order) const;
   const std::vector<Record>& get_records(const proto::SourceFile& file) const;
   std::vector<Record> list_live_records() const;  // Sorted.
 

@@ -227,7 +227,10 @@ void LossMonitor::sample_disks() {
   size_t stalled_count = 0;
   for (const auto& worker : world_.workers) {
     present_count += is_present(*worker) ? 1 : 0;
-    stalled_count += is_present(*worker) && worker->get_hardware().disk.is_stalled() ? 1 : 0;
+    int64_t& stall_ms = workers_[worker->get_node()].disk_stall_ms;
+    stall_ms = worker->get_hardware().disk.is_stalled() ? stall_ms + kSampleIntervalMs : 0;
+    // No leader can learn of a stall that ends before the disk's probe is late.
+    stalled_count += is_present(*worker) && stall_ms >= kProbeTimeoutMs ? 1 : 0;
   }
   for (const auto& worker : world_.workers) {
     WorkerHistory& history = workers_[worker->get_node()];

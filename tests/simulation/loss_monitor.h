@@ -75,7 +75,8 @@ class LossMonitor {
     Outage outbound_outage;
     Outage stall;
     std::deque<double> disk_work_times_ms;  // Recent samples of the disk's work clock.
-    // How long its disk has stalled a rebalancing query, while most disks were not stalled.
+    int64_t disk_stall_ms = 0;              // Without a break.
+    // How long its disk has stalled a rebalancing query, while most disks had no late probe.
     int64_t query_stall_ms = 0;
     bool is_slow = false;
     std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.

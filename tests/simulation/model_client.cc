@@ -30,6 +30,10 @@ ModelClient::ModelClient(World& world, Options options)
                              [this] { handle_timer(); });
 }
 
+bool ModelClient::is_awaiting_reply() const {
+  return !std::ranges::all_of(pending_requests_, &PendingRequest::has_reply);
+}
+
 void ModelClient::handle_timer() {
   EventLoop& loop = world_.loop;
   std::erase_if(pending_requests_, [&](const PendingRequest& pending) {

@@ -31,6 +31,7 @@ class ModelClient {
   virtual ~ModelClient() = default;
 
   const Options& get_options() const { return options_; }
+  bool is_awaiting_reply() const;
   virtual bool has_succeeded() const { return status_.state() == proto::SUCCEEDED; }
   // The last status that a coordinator reported.
   const proto::JobStatus& get_status() const { return status_; }

@@ -11,7 +11,6 @@ constexpr int64_t kReconnectIntervalMs = 200;
 constexpr int64_t kWelcomeTimeoutMs = 4000;
 
 constexpr int64_t kLoadPollIntervalMs = 200;
-constexpr int64_t kProbeTimeoutMs = 2000;  // As in worker/worker_service.cc.
 
 // Consecutive deliveries mostly share their frame, and parsing a broadcast once saves much time.
 std::shared_ptr<const proto::CoordinatorMessage> parse_shared_frame(const rpc::Frame& frame) {

@@ -14,6 +14,8 @@
 
 namespace rangesort::simulation {
 
+inline constexpr int64_t kProbeTimeoutMs = 2000;  // As in worker/worker_service.cc.
+
 class ModelTask;
 
 // What the maps of one job share.

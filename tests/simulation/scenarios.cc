@@ -848,13 +848,19 @@ void run_scenario(World& world, const Scenario& scenario) {
   int64_t verification_ms = 0;
   int64_t last_event_ms = loop.get_time();
   bool is_verifying = false;
+  // The model client pauses at random between requests. Once the job has succeeded, that time is
+  // not the system's, whereas the time that a request waits for its reply is.
+  int64_t client_pause_ms = 0;
+  bool is_client_pausing = false;
   loop.run_until(loop.get_time() + kTimeoutMs, [&] {
     if (is_verifying) verification_ms += loop.get_time() - last_event_ms;
+    if (is_client_pausing) client_pause_ms += loop.get_time() - last_event_ms;
     last_event_ms = loop.get_time();
+    is_client_pausing = world.event_counts.contains("job_succeeded") && !client.is_awaiting_reply();
     is_verifying = is_only_verifying(world);
     return checker.has_violation() || client.has_succeeded() || world.has_job_failed;
   });
-  const int64_t elapsed_ms = loop.get_time() - world.start_ms;
+  const int64_t elapsed_ms = loop.get_time() - world.start_ms - client_pause_ms;
   const WasteChecker::Totals totals = world.waste.compute_totals();
   const uint64_t victim_run_count = world.event_counts[kVictimRunEvent];
   fmt::print(
