@@ -14,7 +14,7 @@ TEST(RecordContentTest, NoContentSurvivesInAnyPrefixOfAMessage) {
     SCOPED_TRACE(content);
     const std::string quoted = quote_content(content);
     const std::string message = escape_control_characters(
-        "line=1: record=" + quoted + " is bad; it has values=" + quoted + ", " + quoted + "; end");
+        fmt::format("line=1: record={0} is bad; it has values={0}, {0}; end", quoted));
     EXPECT_EQ(redact_content(message),
               "line=1: record=(redacted) is bad; it has values=(redacted); end");
     for (size_t size = 0; size < message.size(); ++size) {

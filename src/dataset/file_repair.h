@@ -1,15 +1,9 @@
 // Tells the repair of a malformed file from another file that has taken its name.
 #pragma once
 
-#include "base/status.h"
 #include "proto/dataset.pb.h"
 
 namespace rangesort::dataset {
-
-// Returns the first records that the malformed file at `url` has. It has none if it is gone, or is
-// no file of records. Fails only for an outage.
-Result<proto::ReadableHead> read_readable_head(const std::string& url,
-                                               const proto::JobRequest& request);
 
 // Returns whether the good `file` repairs the malformed one of `pending`: a checksum file confirms
 // it, or it starts with that one's readable records. Without any, nothing shows that, but an

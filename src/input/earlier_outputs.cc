@@ -8,6 +8,7 @@
 #include "input/file_names.h"
 #include "input/held_files.h"
 #include "input/late_outputs.h"
+#include "input/readable_head.h"
 #include "output/manifest_warnings.h"
 #include "output/merged_outputs.h"
 #include "output/sources.h"
@@ -168,41 +169,29 @@ proto::FileLists list_missing_late_outputs(const proto::JobRequest& request,
   return lists;
 }
 
-// A depot may use one name every day, so the file at the URL of an omitted or removed one counts as
-// its repair only if the request names it by itself, and only one such file is missing.
-void remove_repaired_files(const proto::JobRequest& request, const InputSelection& selection,
-                           std::span<output::Manifest> manifests,
-                           std::vector<std::string>& notices) {
-  std::map<std::string, size_t> missing_counts;
+// A depot may use one name every day, so the file at the URL of an omitted one counts as its repair
+// only if it starts with the records that were readable.
+Status remove_repaired_files(const proto::JobRequest& request, const InputSelection& selection,
+                             std::span<output::Manifest> manifests) {
+  absl::flat_hash_set<std::string_view> omitted_urls;
   for (const output::Manifest& manifest : manifests) {
-    for (const output::OmittedFile& file : manifest.omitted_files) ++missing_counts[file.url];
-    for (const std::string& url : manifest.removed_sources) ++missing_counts[url];
+    for (const output::OmittedFile& file : manifest.omitted_files) {
+      if (!file.readable_head.empty()) omitted_urls.insert(file.url);
+    }
   }
-  absl::flat_hash_set<std::string_view> named_urls;
-  for (const std::string& url : request.input_urls()) {
-    if (missing_counts.contains(url) && missing_counts[url] == 1) named_urls.insert(url);
-  }
-  if (named_urls.empty()) return;
-  absl::flat_hash_set<std::string_view> repaired_urls;
+  std::map<std::string, proto::ReadableHead> heads_by_url;
   for (const proto::InputFile& file : selection.files) {
-    if (!named_urls.contains(file.url()) || proto::is_empty_file(file) ||
-        selection.bad_files.contains(file.url())) {
-      continue;
-    }
-    repaired_urls.insert(file.url());
-    if (repaired_urls.size() > RefusalList::kMaxShownCount) continue;
-    notices.push_back(fmt::format(
-        "input={} counts as the repair of the file that an earlier output lacks", file.url()));
+    if (!omitted_urls.contains(file.url()) || selection.bad_files.contains(file.url())) continue;
+    RS_ASSIGN_OR_RETURN(heads_by_url[file.url()], read_readable_head(file.url(), request));
   }
-  const auto is_repaired = [&](const std::string& url) { return repaired_urls.contains(url); };
-  for (output::Manifest& manifest : manifests) {
-    std::erase_if(manifest.omitted_files, [&](const auto& file) { return is_repaired(file.url); });
-    const std::string warning =
-        proto::strip_removal_warning(manifest.input_warning, list_removals(manifest));
-    if (std::erase_if(manifest.removed_sources, is_repaired) > 0) {
-      manifest.input_warning = proto::add_removal_warning(warning, list_removals(manifest));
-    }
-  }
+  const auto is_repaired = [&](const output::OmittedFile& file) {
+    const auto entry = heads_by_url.find(file.url);
+    proto::ReadableHead head;
+    return entry != heads_by_url.end() && head.ParseFromString(file.readable_head) &&
+           starts_with_head(entry->second.record_hashes(), head);
+  };
+  for (output::Manifest& manifest : manifests) std::erase_if(manifest.omitted_files, is_repaired);
+  return {};
 }
 
 // Returns the late files of `manifests` that the input has, at most with another owner, mode or
@@ -228,8 +217,8 @@ output::FileVersions find_listed_late_files(const InputSelection& selection,
   return versions;
 }
 
-void inherit_file_lists(const proto::JobRequest& request, const InputSelection& selection,
-                        std::span<const output::OutputSources> sources, InputListing& listing) {
+Status inherit_file_lists(const proto::JobRequest& request, const InputSelection& selection,
+                          std::span<const output::OutputSources> sources, InputListing& listing) {
   std::vector<output::Manifest> manifests(selection.outputs.size());
   std::ranges::transform(selection.outputs, manifests.begin(), [](const ListedOutput& output) {
     output::Manifest manifest = output.manifest;
@@ -240,7 +229,7 @@ void inherit_file_lists(const proto::JobRequest& request, const InputSelection& 
   for (const output::Manifest& manifest : manifests) {
     late_urls.insert(manifest.late_files.begin(), manifest.late_files.end());
   }
-  remove_repaired_files(request, selection, manifests, listing.notices);
+  RS_RETURN_IF_ERROR(remove_repaired_files(request, selection, manifests));
   output::FileVersions held_files = find_listed_late_files(selection, manifests);
   for (size_t index = 0; index < sources.size(); ++index) {
     if (!selection.outputs[index].is_whole) continue;
@@ -262,6 +251,7 @@ void inherit_file_lists(const proto::JobRequest& request, const InputSelection& 
     }
   }
   if (lists.ByteSizeLong() > 0) *listing.provenance.mutable_inherited_lists() = std::move(lists);
+  return {};
 }
 
 }  // namespace
@@ -287,7 +277,7 @@ Status inherit_provenance(const proto::JobRequest& request, InputSelection& sele
     std::ranges::move(output::format_unknown_sources(all_sources),
                       std::back_inserter(listing.notices));
   }
-  inherit_file_lists(request, selection, all_sources, listing);
+  RS_RETURN_IF_ERROR(inherit_file_lists(request, selection, all_sources, listing));
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];
     if (!selection.outputs[index].is_whole) {

@@ -9,12 +9,14 @@
 #include <set>
 #include <string_view>
 
+#include "base/parallel.h"
 #include "base/refusal_reason.h"
 #include "input/earlier_outputs.h"
 #include "input/file_checks.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
 #include "input/input_selection.h"
+#include "input/readable_head.h"
 #include "input/renamed_files.h"
 #include "input/sorted_ranges.h"
 #include "input/text_inspection.h"
@@ -72,6 +74,20 @@ void settle_bad_files(const proto::JobRequest& request, InputSelection& selectio
   if (is_allowed && bad_count > RefusalList::kMaxShownCount) {
     listing.notices.push_back(fmt::format("left out file_count={} bad files in all", bad_count));
   }
+}
+
+// Lets a merge recognize the repairs. A dataset keeps this evidence in its log.
+Status add_readable_heads(const proto::JobRequest& request, proto::Provenance& provenance) {
+  constexpr int kMaxHeadCount = 1000;  // Bounds the job's record in the state log.
+  if (request.has_dataset()) return {};
+  const size_t count = std::min(provenance.bad_files_size(), kMaxHeadCount);
+  auto& files = *provenance.mutable_bad_files();
+  return run_in_parallel(count, kStorageConcurrency, [&](size_t index, size_t) -> Status {
+    proto::BadFile& file = files[static_cast<int>(index)];
+    RS_ASSIGN_OR_RETURN(const proto::ReadableHead head, read_readable_head(file.url(), request));
+    file.set_readable_head(head.SerializeAsString());
+    return {};
+  });
 }
 
 // A misspelled pattern would leave its files in the input without a notice.
@@ -252,6 +268,7 @@ Result<InputListing> check_selection(const proto::JobRequest& request, const pro
   check_files(request, job, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
   settle_bad_files(request, selection, listing);
+  RS_RETURN_IF_ERROR(add_readable_heads(request, listing.provenance));
   report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
   for (const ListedOutput& output : selection.outputs) {

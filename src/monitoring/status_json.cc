@@ -1,6 +1,7 @@
 #include "monitoring/status_json.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
 #include <map>
@@ -34,6 +35,9 @@ void to_json(Json& json, const BadFile& file) {
   json = {{"url", file.url()}, {"code", file.code()}, {"message", file.message()}};
   if (!file.output_url().empty()) json["output"] = file.output_url();
   if (!file.job_id().empty()) json["job_id"] = file.job_id();
+  if (!file.readable_head().empty()) {
+    json["readable_head"] = absl::Base64Escape(file.readable_head());
+  }
 }
 
 void to_json(Json& json, const JobError& error) {

@@ -156,6 +156,7 @@ proto::BadFile convert_to_bad_file(const OmittedFile& omitted) {
   file.set_message(omitted.message);
   file.set_output_url(omitted.output_url);
   file.set_job_id(omitted.job_id);
+  file.set_readable_head(omitted.readable_head);
   return file;
 }
 

@@ -71,6 +71,7 @@ struct OmittedFile {
   std::string message;
   std::string output_url;
   std::string job_id;
+  std::string readable_head;
 
   bool operator==(const OmittedFile&) const = default;
 };

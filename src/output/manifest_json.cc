@@ -309,11 +309,13 @@ std::string serialize_manifest(const Manifest& manifest) {
   }
   write_urls("changed_files", manifest.changed_files, writer);
   writer.add_array("omitted_files", manifest.omitted_files.size(), [&](size_t index) -> OutputJson {
-    const auto& [url, code, message, output_url, job_id] = manifest.omitted_files[index];
+    const auto& [url, code, message, output_url, job_id, readable_head] =
+        manifest.omitted_files[index];
     OutputJson file = {
         {"url", encode_bytes(url)}, {"code", code}, {"message", encode_bytes(message)}};
     if (!output_url.empty()) file["output"] = encode_bytes(output_url);
     if (!job_id.empty()) file["job_id"] = job_id;
+    if (!readable_head.empty()) file["readable_head"] = absl::Base64Escape(readable_head);
     return file;
   });
   write_urls("removed_sources", manifest.removed_sources, writer);
@@ -341,7 +343,8 @@ Result<Manifest> parse_manifest(std::string_view content) {
        [&](const JsonField& file) {
          manifest.omitted_files.push_back(
              {file["url"].get_bytes(), file["code"].get_string(), file["message"].get_bytes(),
-              file.get_optional("output").get_bytes(), file.get_optional("job_id").get_string()});
+              file.get_optional("output").get_bytes(), file.get_optional("job_id").get_string(),
+              file.get_optional("readable_head").get_base64_bytes()});
        }},
       {"late_file_details", kMaxUrlCount,
        [&](const JsonField& file) {

@@ -161,7 +161,7 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   manifest.changed_files = {lists.changed_files().begin(), lists.changed_files().end()};
   for (const proto::BadFile& file : lists.omitted_files()) {
     manifest.omitted_files.push_back({file.url(), file.code(), redact_content(file.message()),
-                                      file.output_url(), file.job_id()});
+                                      file.output_url(), file.job_id(), file.readable_head()});
   }
   for (const proto::SourceFile& file : lists.removed_sources()) {
     manifest.removed_sources.push_back(file.url());

@@ -12,6 +12,7 @@
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
 #include "input/file_names.h"
+#include "input/readable_head.h"
 
 namespace rangesort::sync {
 namespace {
@@ -296,7 +297,7 @@ Status add_readable_heads(const proto::Partition& partition, const proto::JobReq
       *entry.mutable_readable_head() = *known->second;
     } else if (!entry.file().version().empty()) {
       RS_ASSIGN_OR_RETURN(*entry.mutable_readable_head(),
-                          dataset::read_readable_head(entry.file().url(), request));
+                          input::read_readable_head(entry.file().url(), request));
     }
     return {};
   });

@@ -1,7 +1,7 @@
 """Without a dataset, a file that an output lacks is reported by its readers and by its merges.
 
 Only another output with exactly the listed version of a late file ends that report, or a merge that
-names the repair of an omitted file.
+has the repair of an omitted file.
 """
 
 import json
@@ -119,16 +119,32 @@ def test_no_file_of_the_same_name_hides_an_omitted_file(tree, bad_name, other_ou
                              f"month-{index}")[1]["omitted_files"] == [bad_name]
 
 
-def test_merge_with_the_missing_file_has_no_warning(tree):
+@pytest.mark.all_storages
+@pytest.mark.parametrize("name", ["inbox/b.dat", "inbox"])
+def test_only_the_repair_of_an_omitted_file_ends_its_warning(tree, name):
+    tree.write_files("inbox/a.dat", "inbox/b.dat")
+    content = tree.storage.read_file("inbox/b.dat")
+    tree.storage.write_file("inbox/b.dat", content[:len(content) // 2 + 1])
+    tree.sort(["inbox"], "night", ["inbox/a.dat"], ALLOW_BAD_FILE)
+    merge_outputs(tree, ["night"], "week")
+    tree.storage.delete_directory("inbox")
+    tree.write_files("inbox/b.dat")  # The next delivery.
+    assert merge_outputs(tree, ["week", name], "next")[1] == {"omitted_files": ["b.dat"]}
+    tree.storage.write_file("inbox/b.dat", b"")
+    assert merge_outputs(tree, ["week", name], "empty")[1] == {"omitted_files": ["b.dat"]}
+    tree.storage.write_file("inbox/b.dat", content)
+    assert merge_outputs(tree, ["week", name], "month")[1] == {}
+    assert read_warnings(tree, "month") == ""
+
+
+def test_new_file_ends_no_warning_without_evidence_of_a_repair(tree):
     sort_night_with_bad_file(tree, "night")
     edit_manifest(sort_files(tree, "other", "scans/a.dat"),
                   removed_sources=[tree.get_url("scans/withdrawn.dat")])
     tree.write_files("inbox/b.dat", "scans/withdrawn.dat")
     inputs = ["night", "other", "inbox/b.dat", "scans/withdrawn.dat"]
-    assert merge_outputs(tree, inputs, "month")[1] == {}
-    assert read_warnings(tree, "month") == ""
-    tree.storage.write_file("inbox/b.dat", b"")
-    assert merge_outputs(tree, inputs, "empty")[1] == {"omitted_files": ["b.dat"]}
+    assert merge_outputs(tree, inputs, "month")[1] == {"omitted_files": ["b.dat"],
+                                                       "removed_sources": ["withdrawn.dat"]}
 
 
 def test_two_nights_lack_two_files_of_one_name(tree):

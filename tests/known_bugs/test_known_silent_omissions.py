@@ -1,12 +1,13 @@
 """Records that are absent from a result whose command has succeeded."""
 
+import gzip
 import shlex
 
 from support.datasets import Dataset
 from support.known_bug import expect_bug, mark_known_bug
 from support.nights import DAYS
 from support.pending_files import get_steps
-from support.records import KEY, RECORD_SIZE
+from support.records import KEY, RECORD_SIZE, make_records
 
 
 @mark_known_bug(964)
@@ -23,20 +24,22 @@ def test_misspelt_later_key_field_of_a_small_file_drops_no_record(cluster, stora
             "read", root, "--unique", "id,scanTime", "--strict").stdout.splitlines())
 
 
-@mark_known_bug(965)
-def test_merge_with_the_next_delivery_of_an_omitted_name_keeps_the_warning(cluster, storage):
+@mark_known_bug(838)
+def test_merge_with_the_repair_of_a_cut_gzip_file_has_no_warning(cluster, storage):
     inputs = Dataset(cluster)
     options = ("--key", KEY, "--workers", 1)
     inputs.deliver_file("a.dat")
-    inputs.deliver_file("b.dat", cut_bytes=1)
+    content = gzip.compress(make_records(5000, seed=838).tobytes())
+    storage.write_file("scans/b.dat.gz", content[:len(content) // 2])
     night_url, merged_url = storage.get_url("night"), storage.get_url("merged")
     cluster.run_command("sort", "--input", storage.get_url("scans"), "--output", night_url,
                         "--max-bad-files", 1, *options)
-    inputs.deliver_file("b.dat")
-    cluster.run_command("sort", "--input", night_url, inputs.get_file_url("b.dat"),
+    storage.write_file("scans/b.dat.gz", content)
+    cluster.run_command("sort", "--input", night_url, inputs.get_file_url("b.dat.gz"),
                         "--output", merged_url, *options)
+    result = cluster.run_command("read", merged_url, "--strict", expected_status=None)
     with expect_bug():
-        assert cluster.run_command("read", merged_url, "--strict", expected_status=None).returncode
+        assert result.returncode == 0
 
 
 @mark_known_bug(966)
