@@ -572,15 +572,15 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [658](bug-658-stopped-rebuild-fails-forever-after-another-correction.md) | Stopped rebuild fails forever after another correction | fixed |
 | [659](bug-659-repeat-with-skipped-copy-and-expected-count-is-refused.md) | Repeat with skipped copy and expected count is refused | fixed |
 | [660](bug-660-late-file-of-other-format-refuses-repeat.md) | Late file of other format refuses repeat | fixed |
-| [661](bug-661-overlapping-drains-upload-no-runs.md) | Overlapping drains upload no runs | open |
-| [662](bug-662-discard-runs-waits-for-running-job.md) | Discard runs waits for running job | open |
-| [663](bug-663-restart-forgets-discard-runs.md) | Restart forgets discard runs | open |
-| [664](bug-664-drain-deletes-runs-of-job-without-cuts.md) | Drain deletes runs of job without cuts | open |
-| [665](bug-665-drain-deletes-runs-of-another-cluster.md) | Drain deletes runs of another cluster | open |
-| [666](bug-666-drain-refuses-live-worker-after-restart.md) | Drain refuses live worker after restart | open |
+| [661](bug-661-overlapping-drains-upload-no-runs.md) | Overlapping drains upload no runs | fixed |
+| [662](bug-662-discard-runs-waits-for-running-job.md) | Discard runs waits for running job | fixed |
+| [663](bug-663-restart-forgets-discard-runs.md) | Restart forgets discard runs | fixed |
+| [664](bug-664-drain-deletes-runs-of-job-without-cuts.md) | Drain deletes runs of job without cuts | fixed |
+| [665](bug-665-drain-deletes-runs-of-another-cluster.md) | Drain deletes runs of another cluster | fixed |
+| [666](bug-666-drain-refuses-live-worker-after-restart.md) | Drain refuses live worker after restart | fixed |
 | [667](bug-667-urgent-jobs-starve-long-map.md) | Urgent jobs starve long map | open |
 | [668](bug-668-watch-starves-sync-of-large-partition.md) | Watch starves sync of large partition | fixed |
-| [669](bug-669-crashing-worker-blocks-job-with-bad-file.md) | Crashing worker blocks job with bad file | open |
+| [669](bug-669-crashing-worker-blocks-job-with-bad-file.md) | Crashing worker blocks job with bad file | fixed |
 | [670](bug-670-restarts-hide-blocked-reason.md) | Restarts hide blocked reason | open |
 | [671](bug-671-packet-loss-reruns-intact-maps.md) | Packet loss reruns intact maps | open |
 | [672](bug-672-slowdown-exceeds-rerun-budget.md) | Slowdown exceeds rerun budget | open |
@@ -717,7 +717,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [803](bug-803-nightly-unit-keeps-quotes-of-options.md) | Nightly unit keeps quotes of options | fixed |
 | [804](bug-804-hung-mount-of-old-night-blocks-nightly.md) | Hung mount of old night blocks nightly | open |
 | [805](bug-805-hung-run-storage-blocks-submission.md) | Hung run storage blocks submission | open |
-| [806](bug-806-drain-waits-for-hung-task-of-cancelled-job.md) | Drain waits for hung task of cancelled job | open |
+| [806](bug-806-drain-waits-for-hung-task-of-cancelled-job.md) | Drain waits for hung task of cancelled job | fixed |
 | [807](bug-807-restored-option-fails-later-jobs.md) | Restored option fails later jobs | open |
 | [808](bug-808-standby-that-cannot-take-over-is-healthy.md) | Standby that cannot take over is healthy | open |
 | [809](bug-809-job-in-copy-ends-metrics-of-original.md) | Job in copy ends metrics of original | open |
@@ -743,6 +743,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [835](bug-835-deleted-marker-hides-output-from-glob.md) | Deleted marker hides output from glob | fixed |
 | [836](bug-836-expired-token-gives-usage-status-after-commit.md) | Expired token gives usage status after commit | fixed |
 | [837](bug-837-broken-link-hides-night-from-sync.md) | Broken link hides night from sync | fixed |
+| [838](bug-838-merge-reports-repair-without-evidence-as-omitted.md) | Merge reports repair without evidence as omitted | open |
 | [890](bug-890-outage-drops-exclusion-of-unreached-partition.md) | Outage drops exclusion of unreached partition | fixed |
 | [910](bug-910-feed-fails-after-rebuild-and-correction.md) | The change feed fails after a rebuild and a later correction | fixed |
 | [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
@@ -753,9 +754,9 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [934](bug-934-step-repeats-earlier-keep-of-duplicates.md) | Step repeats earlier keep of duplicates | fixed |
 | [935](bug-935-compression-ends-acknowledgement-of-change.md) | Compression ends acknowledgement of change | fixed |
 | [936](bug-936-given-up-night-fails-every-later-command.md) | Given up night fails every later command | fixed |
-| [937](bug-937-step-admits-later-overlaps-at-its-url.md) | Step admits later overlaps at its url | open |
+| [937](bug-937-step-admits-later-overlaps-at-its-url.md) | Step admits later overlaps at its url | fixed |
 | [938](bug-938-weekly-series-hides-missed-nights-of-daily-one.md) | Weekly series hides missed nights of daily one | fixed |
-| [939](bug-939-empty-night-of-undated-input-cannot-be-closed.md) | Empty night of undated input cannot be closed | open |
+| [939](bug-939-empty-night-of-undated-input-cannot-be-closed.md) | Empty night of undated input cannot be closed | fixed |
 | [940](bug-940-failed-future-night-takes-expected-count.md) | Failed future night takes expected count | fixed |
 | [945](bug-945-empty-later-field-of-lines-fails-job.md) | Empty later field of lines fails job | fixed |
 | [946](bug-946-empty-flag-file-fails-verify.md) | Empty flag file fails verify | fixed |
@@ -769,15 +770,31 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [954](bug-954-repaired-first-file-stays-omitted.md) | Repaired first file stays omitted | fixed |
 | [955](bug-955-checksum-file-named-for-input-is-ignored.md) | Checksum file named for input is ignored | open |
 | [956](bug-956-advised-terminator-does-not-sort-late-file.md) | Advised terminator does not sort late file | open |
+| [957](bug-957-few-control-bytes-disable-padding-check.md) | Few control bytes disable padding check | open |
 | [960](bug-960-grown-csv-copy-with-other-quoting-is-sorted-twice.md) | Grown CSV copy with other quoting is sorted twice | open |
 | [961](bug-961-distant-copy-with-other-ends-is-sorted-twice.md) | Distant copy with other ends is sorted twice | open |
 | [962](bug-962-correction-that-moves-between-first-inputs-is-added.md) | Correction that moves between first inputs is added | open |
 | [963](bug-963-correction-in-undated-input-is-added-without-option.md) | Correction in undated input is added without option | open |
 | [964](bug-964-misspelt-later-key-field-of-small-files-is-accepted.md) | Misspelt later key field of small files is accepted | open |
-| [965](bug-965-merge-takes-next-delivery-for-a-repair.md) | Merge takes next delivery for a repair | open |
+| [965](bug-965-merge-takes-next-delivery-for-a-repair.md) | Merge takes next delivery for a repair | fixed |
 | [966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md) | Step for missed night inherits exclusion of only other night | open |
 | [967](bug-967-cache-outside-the-mount-table-hides-new-file.md) | Cache outside the mount table hides new file | open |
 | [968](bug-968-store-that-ignores-conditions-loses-confirmed-entry.md) | Store that ignores conditions loses confirmed entry | open |
 | [969](bug-969-downgrade-deletes-source-columns-of-release-2.0.md) | Downgrade deletes source columns of release 2.0 | open |
 | [970](bug-970-current-series-hides-overdue-one.md) | Current series hides overdue one | open |
 | [971](bug-971-archived-alias-is-not-reported-after-change-of-scope.md) | Archived alias is not reported after change of scope | open |
+| [980](bug-980-closing-gaps-sorts-nights-before-start.md) | Closing gaps sorts nights before start | fixed |
+| [981](bug-981-allow-empty-publishes-short-night.md) | Allow-empty publishes short night | fixed |
+| [982](bug-982-step-for-misdelivered-copy-withdraws-original.md) | Step for misdelivered copy withdraws original | fixed |
+| [983](bug-983-move-leaves-missed-dates-at-old-url.md) | Move leaves missed dates at old url | fixed |
+| [984](bug-984-missed-night-inherits-exclusion-of-only-other-night.md) | Missed night inherits exclusion of only other night | fixed |
+| [985](bug-985-night-committed-without-its-command-hides-gap.md) | Night committed without its command hides a gap | open |
+| [986](bug-986-open-transaction-drops-declarations.md) | Open transaction drops declarations | open |
+| [987](bug-987-paused-withdrawal-restores-ended-exclusion.md) | Paused withdrawal restores an ended exclusion | open |
+| [988](bug-988-paused-night-takes-files-of-next-night.md) | Paused night takes the files of the next night | open |
+| [989](bug-989-renamed-correction-during-outage-is-added.md) | Renamed correction during an outage is added | open |
+| [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | open |
+| [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | open |
+| [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | open |
+| [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | open |
+| [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | open |

@@ -1,5 +1,6 @@
 #include "base/record_content.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "base/control_characters.h"
