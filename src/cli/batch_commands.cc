@@ -245,6 +245,7 @@ Result<console::ExitStatus> run_verify(const CommandOptions& options) {
   for (const std::string& url : options.job.input_urls) {
     RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(), paths.add_input("--input", url));
   }
+  verify.link_urls.assign(paths.get_link_urls().begin(), paths.get_link_urls().end());
   RS_ASSIGN_OR_RETURN(verify.include_patterns,
                       paths.resolve_patterns("--include", options.job.include_patterns));
   RS_ASSIGN_OR_RETURN(tools::VerifyReport report,

@@ -91,9 +91,24 @@ Status agree_on_version(std::string_view option_name, std::optional<uint64_t> ve
   return {};
 }
 
+// A read returns either changes or whole outputs.
+Status check_uniform_since(const std::vector<std::string>& arguments) {
+  const auto has_since = [](const std::string& argument) {
+    return output::split_pinned_url(argument).selection.since_version.has_value();
+  };
+  const auto changes = std::ranges::find_if(arguments, has_since);
+  const auto whole = std::ranges::find_if_not(arguments, has_since);
+  if (changes == arguments.end() || whole == arguments.end()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "url={} names the changes since a version, but url={} names whole outputs: "
+                    "read them separately",
+                    *changes, *whole);
+}
+
 }  // namespace
 
 Result<OutputUrls> OutputUrls::resolve(const OutputQuery& query) {
+  RS_RETURN_IF_ERROR(check_uniform_since(query.arguments));
   OutputUrls urls;
   for (const std::string& argument : query.arguments) {
     RS_RETURN_IF_ERROR(urls.add_argument(query, argument));

@@ -286,7 +286,10 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
     }
   }
   for (const input::ListedOutput* output : outputs) {
-    if (!output->manifest.dataset || output->is_in_dataset) continue;
+    // An adopted manifest names no dataset, so only markers show one whose log is denied.
+    if (output->is_in_dataset || (!output->manifest.dataset && !resolver.has_denied_request())) {
+      continue;
+    }
     const std::string target_url = storage::normalize_url(output->url).value_or(output->url);
     RS_ASSIGN_OR_RETURN(const auto root_url,
                         resolver.find_root(storage::get_parent_url(target_url)));
@@ -294,8 +297,9 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
                                  get_relative_path(*root_url, target_url))) {
       continue;
     }
-    RS_ASSIGN_OR_RETURN(warnings.emplace_back(),
+    RS_ASSIGN_OR_RETURN(const std::string warning,
                         check_outside_dataset(target_url, output->manifest));
+    add_warning(warning);
     if (outputs.size() > 1 && request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
       RS_RETURN_IF_ERROR(check_mergeable_copy(output->url, output->manifest));
     }

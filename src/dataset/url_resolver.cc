@@ -34,7 +34,10 @@ Status check_not_stale(const std::string& output_url) {
 Result<std::optional<std::string>> UrlResolver::find_root(const std::string& url) {
   if (!has_log_by_url_.contains(url)) {
     Result<bool> is_root = has_log(url);
-    if (is_s3_url(url) && absl::IsPermissionDenied(is_root.status())) is_root = false;
+    if (is_s3_url(url) && absl::IsPermissionDenied(is_root.status())) {
+      has_denied_request_ = true;
+      is_root = false;
+    }
     RS_RETURN_IF_ERROR(is_root.status());
     has_log_by_url_[url] = *is_root;
   }

@@ -29,6 +29,9 @@ class UrlResolver {
   Result<OutputSelection*> open_dataset(const std::string& root_url,
                                         const std::optional<VersionName>& version = std::nullopt);
 
+  // Whether find_root has counted a denied request as no log.
+  bool has_denied_request() const { return has_denied_request_; }
+
   // By root URL.
   const std::map<std::string, OutputSelection>& get_datasets() const { return datasets_; }
 
@@ -38,6 +41,7 @@ class UrlResolver {
  private:
   std::map<std::string, bool> has_log_by_url_;
   std::map<std::string, OutputSelection> datasets_;
+  bool has_denied_request_ = false;
 };
 
 // For an output that no log has selected. Returns a warning if its manifest shows that it is a copy

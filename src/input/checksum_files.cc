@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 
@@ -126,6 +127,14 @@ std::string get_subject_url(const std::string& checksum_url) {
       .append(get_checksum_subject(std::string_view(checksum_url).substr(name_offset)));
 }
 
+// Empty, or ends with a slash. Requires: `entries` is not empty.
+std::string get_common_directory(std::span<const ChecksumEntry> entries) {
+  std::string common = entries.front().path;
+  for (const ChecksumEntry& entry : entries) common.resize(count_common_bytes(common, entry.path));
+  common.resize(common.rfind('/') + 1);
+  return common;
+}
+
 class ChecksumMatcher {
  public:
   ChecksumMatcher(const proto::JobRequest& request, const LinkTargets& links,
@@ -166,23 +175,32 @@ class ChecksumMatcher {
   Result<bool> add_outer_entries(const storage::FileInfo& file,
                                  std::vector<ChecksumEntry> entries) {
     const std::string directory_url = storage::get_parent_url(file.url);
-    const std::string subject_url = get_subject_url(file.url);
     const std::string prefix = storage::join_url(directory_url, "");
+    bool has_local_paths = false;
     for (ChecksumEntry& entry : entries) {
-      if (entry.path.starts_with(prefix)) entry.path.erase(0, prefix.size());
+      if (!entry.path.starts_with(prefix)) continue;
+      entry.path.erase(0, prefix.size());
+      has_local_paths = true;
     }
-    std::erase_if(entries, [](const ChecksumEntry& entry) {
-      return entry.path.empty() || is_absolute_path(entry.path);
-    });
-    const bool is_relative_to_subject = !subject_url.ends_with('/') &&
-                                        !lists_input(directory_url, entries, 0) &&
-                                        lists_input(subject_url, entries, 0);
+    std::erase_if(entries, [](const ChecksumEntry& entry) { return entry.path.empty(); });
+    const auto first_relative =
+        std::stable_partition(entries.begin(), entries.end(),
+                              [](const auto& entry) { return is_absolute_path(entry.path); });
     bool is_applied = false;
-    for (const ChecksumEntry& entry : entries) {
-      if (stop_token_.stop_requested()) return absl::CancelledError("the client has left");
-      is_applied |= try_add_hash(
-          file, resolve_entry(is_relative_to_subject ? subject_url : directory_url, entry.path),
-          entry.hash);
+    for (const std::span<ChecksumEntry> group :
+         {std::span(entries.begin(), first_relative), std::span(first_relative, entries.end())}) {
+      if (group.empty()) continue;
+      const bool is_absolute = is_absolute_path(group.front().path);
+      std::optional<std::string> base_url;
+      if (!has_local_paths && (is_absolute || !lists_input(directory_url, group, 0))) {
+        RS_ASSIGN_OR_RETURN(base_url, rebase_on_named_directory(file.url, group));
+      }
+      if (!base_url && is_absolute) continue;
+      for (const ChecksumEntry& entry : group) {
+        if (stop_token_.stop_requested()) return absl::CancelledError("the client has left");
+        is_applied |= try_add_hash(
+            file, resolve_entry(base_url.value_or(directory_url), entry.path), entry.hash);
+      }
     }
     return is_applied;
   }
@@ -271,10 +289,7 @@ class ChecksumMatcher {
   void remove_producer_directory(const std::string& directory_url,
                                  std::span<ChecksumEntry> entries) const {
     if (entries.empty()) return;
-    std::string common = entries.front().path;
-    for (const ChecksumEntry& entry : entries)
-      common.resize(count_common_bytes(common, entry.path));
-    common.resize(common.rfind('/') + 1);
+    const std::string common = get_common_directory(entries);
     size_t removed_bytes = is_absolute_path(common) ? common.size() : 0;
     for (size_t size = 0; size <= common.size(); ++size) {
       if (size > 0 && common[size - 1] != '/') continue;
@@ -284,6 +299,48 @@ class ChecksumMatcher {
       }
     }
     for (ChecksumEntry& entry : entries) entry.path.erase(0, removed_bytes);
+  }
+
+  // Makes `entries` relative to the directory that their checksum file is named for, and returns
+  // its URL, or nothing if they do not describe it. A producer's directories end with that name.
+  // If they lack it, they are removed only where a checksum file inside would be no outer one.
+  Result<std::optional<std::string>> rebase_on_named_directory(
+      const std::string& checksum_url, std::span<ChecksumEntry> entries) const {
+    std::string named_url = get_subject_url(checksum_url);
+    if (named_url.ends_with('/')) return std::nullopt;
+    const std::string name = storage::get_base_name(named_url);
+    const std::string directory_url = storage::get_parent_url(checksum_url);
+    const std::string target_url = resolve_entry(directory_url, name);
+    const auto first = indexes_.lower_bound(target_url + '/');
+    const bool has_input =
+        first != indexes_.end() && storage::is_below_url(first->first, target_url);
+    if (!has_input && name == storage::get_base_name(directory_url)) named_url = directory_url;
+
+    const std::string common = get_common_directory(entries);
+    const bool has_name = ('/' + common).find('/' + name + '/') != std::string::npos;
+    const bool is_input = std::ranges::count(selection_.searched_directories, target_url,
+                                             &SearchedDirectory::url) > 0 ||
+                          std::ranges::count(selection_.directory_urls, target_url) > 0;
+    std::optional<size_t> removed_bytes;
+    for (size_t size = 0; size <= common.size(); ++size) {
+      if (size > 0 && common[size - 1] != '/') continue;
+      const bool follows_name = ('/' + common.substr(0, size)).ends_with('/' + name + '/');
+      if (size > 0 && !follows_name && (has_name || !is_input)) continue;
+      const bool is_match = lists_input(named_url, entries, size);
+      if (is_match || follows_name) removed_bytes = size;
+      if (is_match) break;
+    }
+    if (!removed_bytes) return std::nullopt;
+    if (*removed_bytes > 0 && !is_absolute_path(common)) {
+      // A relative path that exists as written names that file.
+      const std::string url = resolve_entry(directory_url, entries.front().path);
+      RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+      const Status status = storage->get_file_info(url).status();
+      RS_RETURN_IF_ERROR(keep_outage(status));
+      if (status.ok()) return std::nullopt;
+    }
+    for (ChecksumEntry& entry : entries) entry.path.erase(0, *removed_bytes);
+    return named_url;
   }
 
   // The only hash of NAME.sha256 is that of NAME, which may have been renamed since. A bare hash

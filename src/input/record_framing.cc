@@ -212,11 +212,12 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
   return offset_bytes_ == 0 && !file_.is_included() ? check_structure(head) : absl::OkStatus();
 }
 
+// Only --include works in every command: a late file and `verify` use a recorded terminator.
 Status FramingChecker::check_structure(std::string_view head) const {
   if (has_several_lines_in_each_record(head, format_.record_size)) {
     return make_framing_error(
         file_, 0,
-        fmt::format("{}. If the records are not lines, pass --record-terminator none",
+        fmt::format("{}. If the records are not lines, accept the file with --include",
                     describe_line_format(head, format_.record_size)));
   }
   const std::optional<OtherFraming> framing = find_other_framing(head, format_.record_size);
@@ -229,8 +230,8 @@ Status FramingChecker::check_structure(std::string_view head) const {
   return make_framing_error(
       file_, 0,
       fmt::format("its start has {}, not record_size={}; check --record-size, and whether records "
-                  "have a prefix or a line end. If the size is right, pass --record-terminator "
-                  "none, or accept the file with --include",
+                  "have a prefix or a line end. If the size is right, accept the file with "
+                  "--include",
                   structure, format_.record_size));
 }
 

@@ -14,7 +14,9 @@ namespace rangesort::output {
 namespace {
 
 constexpr std::string_view kExactSuffix = ":exact";
-constexpr size_t kMaxSampledGroupCount = 4096;
+constexpr size_t kFullySampledGroupCount = 4096;
+// A prime, so that the last bytes of sequential ids are sampled evenly.
+constexpr size_t kSampleStride = 61;
 
 // Canonical names: those of the key's fields, and those in --unique.
 struct FieldNames {
@@ -100,11 +102,12 @@ std::optional<std::string> extract_text(std::string_view value, bool is_descendi
 }  // namespace
 
 void DuplicateRule::sample_group(std::string_view key) {
-  if (sampled_group_count == kMaxSampledGroupCount) return;
-  ++sampled_group_count;
+  // Values that start with a control byte sort together, so the first groups are no fair sample.
+  const size_t weight = ++sampled_group_count <= kFullySampledGroupCount ? 1 : kSampleStride;
+  if (weight > 1 && sampled_group_count % kSampleStride != 0) return;
   for (PaddedField& field : padded_fields) {
     const std::string_view value = key.substr(std::min(field.key_offset, key.size()), field.length);
-    field.binary_count += !extract_text(value, field.is_descending);
+    if (!extract_text(value, field.is_descending)) field.binary_count += weight;
   }
 }
 

@@ -296,6 +296,7 @@ Result<input::InputListing> list_verified_files(const VerifyOptions& options,
   if (options.input_urls.empty()) return input::InputListing();
   proto::JobRequest request;
   request.mutable_input_urls()->Add(options.input_urls.begin(), options.input_urls.end());
+  request.mutable_link_urls()->Add(options.link_urls.begin(), options.link_urls.end());
   proto::set_record_format(format, request);
   request.set_allow_empty(true);
   input_options.mutable_include_patterns()->Add(options.include_patterns.begin(),

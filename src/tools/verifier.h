@@ -20,6 +20,8 @@ struct VerifyOptions {
   std::vector<std::string> input_urls;        // Absolute. Empty: the manifest's input list.
   bool is_output_only = false;                // No input file is read.
   std::vector<std::string> include_patterns;  // For input_urls, beside those of the job.
+  // The symbolic links that lead to input_urls.
+  std::vector<std::string> link_urls;
   // A listed input file that is absent counts with its recorded totals, and gives a notice.
   bool allows_absent_input = false;
   // So does one that is recorded here, by URL, with another checksum. It outlives the call.

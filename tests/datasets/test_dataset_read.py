@@ -9,7 +9,7 @@ import pytest
 from support.credential_service import issue_credentials
 from support.datasets import REBUILD, Dataset, check_sorted_content
 from support.outputs import get_output_url, publish_records, serialize_manifest
-from support.records import Job, make_records
+from support.records import KEY, Job, make_records
 from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
@@ -311,10 +311,16 @@ def test_unreadable_log_fails_the_read(history, cluster, minio_server, reply):
     assert rule.match_count > 0
 
 
-def limit_reads_to_prefixes(cluster, minio_server, *paths):
-    credentials = issue_credentials(minio_server, {"Version": "2012-10-17", "Statement": [{
-        "Effect": "Allow", "Action": ["s3:GetObject"],
-        "Resource": [f"arn:aws:s3:::{cluster.storage.bucket}/{path}/*" for path in paths]}]})
+def limit_reads_to_prefixes(cluster, minio_server, *paths, allows_jobs=False):
+    bucket_arn = f"arn:aws:s3:::{cluster.storage.bucket}"
+    patterns = [path + ("*" if allows_jobs else "/*") for path in paths]
+    statements = [{"Effect": "Allow", "Action": ["s3:GetObject"],
+                   "Resource": [f"{bucket_arn}/{pattern}" for pattern in patterns]}]
+    if allows_jobs:
+        statements.append({"Effect": "Allow", "Action": ["s3:ListBucket"], "Resource": [bucket_arn],
+                           "Condition": {"StringLike": {"s3:prefix": patterns}}})
+    credentials = issue_credentials(minio_server,
+                                    {"Version": "2012-10-17", "Statement": statements})
     cluster.environment.update(AWS_ACCESS_KEY_ID=credentials["AccessKeyId"],
                                AWS_SECRET_ACCESS_KEY=credentials["SecretAccessKey"],
                                AWS_SESSION_TOKEN=credentials["SessionToken"])
@@ -342,7 +348,7 @@ def test_policy_for_one_prefix_reads_no_superseded_adopted_output(cluster, minio
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
-def test_policy_for_one_prefix_warns_of_an_adopted_output(cluster, minio_server):
+def test_policy_for_one_prefix_warns_of_an_adopted_output(cluster, minio_server, tmp_path):
     job = publish_records(cluster, make_records(100), directory=f"scans/{FIRST}",
                           output=f"sorted/{FIRST}")
     dataset = Dataset(cluster)
@@ -355,6 +361,10 @@ def test_policy_for_one_prefix_warns_of_an_adopted_output(cluster, minio_server)
     result = cluster.run_command("read", get_output_url(job))
     assert len(result.stdout) == job.records.size and "was adopted" in result.stderr
     cluster.run_command("read", get_output_url(job), "--strict", expected_status=1)
+    limit_reads_to_prefixes(cluster, minio_server, job.output, allows_jobs=True)
+    result = cluster.run_command("sort", "--input", get_output_url(job), "--output",
+                                 tmp_path / "merged", "--key", KEY, "--workers", 1)
+    assert "was adopted" in result.stderr
 
 
 def test_adoption_moves_no_shard_of_pinned_urls(cluster, storage):

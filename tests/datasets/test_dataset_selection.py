@@ -8,7 +8,7 @@ import rangesort
 from support.datasets import Dataset
 from support.outputs import pin_urls, publish_records
 from support.records import KEY, Job, make_records
-from test_dataset_read import SECOND, History
+from test_dataset_read import FIRST, SECOND, History
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 THIRD = "2027-03-03"
@@ -68,6 +68,10 @@ def test_pinned_urls_keep_the_versions_of_since_and_of_the_shards(cluster, stora
     urls = pin_urls(cluster, root, "--since", since)
     history.check_read([*urls, "--changes", "insert"], [history.late])
     history.check_failure([*urls, "--changes", "insert", "--since", 0], 2, "contradicts")
+    history.check_failure(
+        [*pin_urls(cluster, root, "--partition", SECOND, "--since", since),
+         *pin_urls(cluster, root, "--partition", FIRST), "--changes", "insert"],
+        2, "read them separately")
     result = cluster.run_command("sort", "--input", urls[0], "--output", storage.get_url("merge"),
                                  "--key", KEY, "--workers", 1, expected_status=2)
     assert "names the changes" in result.stderr

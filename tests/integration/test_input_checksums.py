@@ -286,6 +286,38 @@ def test_absolute_paths_above_the_input_count_only_as_written(tree):
         tree.sort(["all/a"], f"output-{len(options)}", ["all/a/1.dat"], options)
 
 
+@pytest.mark.parametrize("checksum_path, entry, input_path, is_applied", [
+    ("all/a.sha256", "/export/all/a/b/1.dat", "all/a", True),
+    ("all/a.sha256", "/export/b/1.dat", "all/a", True),
+    ("all/a.sha256", "export/b/1.dat", "all/a", True),
+    ("all/a.sha256", "all/a/b/1.dat", "all/a/b/*.dat", True),
+    ("all/all.sha256", "/export/all/a/b/1.dat", "all/a", True),
+    ("all/all.sha256", "/export/all/raw/a/b/1.dat", "all/a", False),
+    ("all/all.sha256", "raw/a/b/1.dat", "all/a", False),
+    ("all/a.sha256", "a/raw/b/1.dat", "all/a/b", False),
+    ("all/a.sha256", "other/a/b/1.dat", "all/a", False),
+    ("all/a.sha256", "../all/other/a/b/1.dat", "all/a", False),
+    ("all/a.sha256", "/export/a.tar", "all/a", False)])
+def test_checksum_file_named_for_a_directory_may_have_a_producers_paths(
+        tree, checksum_path, entry, input_path, is_applied):
+    tree.write_files("all/a/b/1.dat", "all/other/a/b/1.dat")
+    tree.storage.write_file(checksum_path, format_checksums({entry: b"other content"}))
+    if is_applied:
+        assert MISMATCH in run_to_failure(tree, tree.create_job([input_path], "output"))["message"]
+    else:
+        tree.sort([input_path], "output", ["all/a/b/1.dat"])
+
+
+def test_verify_applies_a_later_checksum_file_beside_a_link(cluster, tree):
+    tree.write_files("store/1.dat")
+    tree.create_link("in/a.dat", "store/1.dat")
+    tree.sort(["in/a.dat"], "output", ["store/1.dat"])
+    arguments = ["verify", tree.get_url("output"), "--input", tree.get_url("in/a.dat")]
+    cluster.run_command(*arguments)
+    tree.storage.write_file("in/SHA256SUMS", format_checksums({"a.dat": b"other content"}))
+    assert MISMATCH in cluster.run_command(*arguments, expected_status=1).stderr
+
+
 def test_forbidden_checksum_file_above_the_input_can_be_excluded_as_advised(cluster):
     if os.geteuid() == 0:
         cluster.prefix = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")

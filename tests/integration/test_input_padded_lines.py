@@ -153,5 +153,5 @@ def test_padded_records_of_several_tagged_lines_are_sorted(tree):
 def test_binary_records_of_another_period_are_refused(tree, prefix, size_bytes):
     write_lines(tree, [prefix + bytes(record[:size_bytes]) for record in make_records(1000)])
     tree.check_refusal(["input"], f"period_bytes={len(prefix) + size_bytes}, not record_size=100",
-                       "--record-terminator none", "--include")
+                       "--include")
     tree.sort(["input"], "output", ["input/a.dat"], ("--include", "a.dat"))

@@ -1,7 +1,7 @@
 """A dataset of release 2.0 has records of two UUIDs. After the upgrade its late file is bad, and
 the advised `--record-terminator none` changes nothing.
 
-Correct: the late file is sorted, at the latest with that option if the sync advises it.
+Correct: the late file is sorted, at the latest with the option that the sync advises.
 --control passes the option to the first sync.
 """
 
@@ -29,10 +29,13 @@ def check_behaviour(workspace, is_control):
     require(result.returncode == 0, result.stderr[-400:])
     upload_file("in/2027-03-01/late.dat", make_records(2))
     result = workspace.run_rangesort(*SYNC)
-    if " ".join(ADVICE) not in result.stderr.decode():
-        return False, f"status={result.returncode} without that advice"
-    result = workspace.run_rangesort(*SYNC, *ADVICE)
-    return result.returncode != 0, f"with the advised option, status={result.returncode}"
+    if " ".join(ADVICE) in result.stderr.decode():
+        result = workspace.run_rangesort(*SYNC, *ADVICE)
+    elif "accept the file with --include" in result.stderr.decode():
+        result = workspace.run_rangesort(*SYNC, "--include", "late.dat")
+    record_count = len(workspace.require_success("read", "out").stdout) // 72
+    return result.returncode != 0 or record_count != 6000, (
+        f"with the advised option, status={result.returncode} and record_count={record_count}")
 
 
 run_script(check_behaviour)
