@@ -18,7 +18,7 @@ The printed step for a `missed` night gives it the newest night's own `--exclude
 
 ## Fix
 
-A night with files inherits only the patterns that all other partitions of the series have, and never `--duplicate-files keep`. For a night without files, or with one other partition, see [bug 984](bug-984-missed-night-inherits-exclusion-of-only-other-night.md).
+A night with files inherits only the patterns that all other partitions of the series have, and never `--duplicate-files keep`. For a night without files, or with one other partition, see [bug 966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md).
 
 ## Cost
 

@@ -190,6 +190,7 @@ class TargetSelector {
     target.has_own_sources = has_sources ? candidate.partition->has_own_sources()
                                          : options_.night && options_.night->has_own_sources;
     target.missed_reason = find_missed_reason(candidate);
+    target.dated_input_urls = candidate.dated_urls;
     target.replaces_changed_files = options_.replaces_changed_files;
     client::JobOptions job = options_.job;
     job.input_urls = candidate.input_texts;

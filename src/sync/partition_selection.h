@@ -31,7 +31,11 @@ struct PartitionTarget {
   // Recorded input URLs that now belong to a newer partition.
   std::vector<std::string> foreign_input_urls;
   std::vector<std::string> ended_exclusions;  // Canonical patterns.
+  // Those of `request` that come from the log. Each holds only while the log has it.
+  std::set<std::string> inherited_exclusions;
   std::vector<proto::Retraction> withdrawals;
+  std::vector<std::string>
+      dated_input_urls;  // Those that a template has given. No other takes one.
   std::vector<std::string> undated_input_urls;  // Those of `request` that no template has given.
   Status refusal;  // Of its name or its inputs. Nothing is then sorted or recorded for it.
   // If not empty, why its first input is only reported as missed until a command names it.

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "console/console.h"
 #include "dataset/claim_builder.h"
+#include "dataset/input_owner.h"
 #include "dataset/lease.h"
 #include "dataset/output_access.h"
 #include "dataset/pending_changes.h"
@@ -75,6 +76,30 @@ std::string describe_dependencies(const proto::DatasetSnapshot& snapshot, const 
     }
   }
   return dependencies.SerializeAsString();
+}
+
+// Applies what other commands have logged since the selection of `target`.
+PartitionTarget make_current_target(const dataset::PartitionView& view, PartitionTarget target) {
+  const proto::Partition& partition = view.partition;
+  std::erase_if(target.withdrawals, [&](const proto::Retraction& withdrawal) {
+    return dataset::find_retraction(partition, withdrawal.source()) != nullptr;
+  });
+  for (const std::string& pattern : target.inherited_exclusions) {
+    if (std::ranges::count(partition.request().input_options().exclude_patterns(), pattern) == 0) {
+      target.ended_exclusions.push_back(pattern);
+    }
+  }
+  // A partition without an output may take its input from a later one.
+  if (partition.outputs().empty() ||
+      std::ranges::equal(partition.request().input_urls(), target.dated_input_urls)) {
+    return target;
+  }
+  for (std::string& url : dataset::list_foreign_inputs(view.snapshot, partition)) {
+    if (std::ranges::count(target.dated_input_urls, url) == 0) {
+      target.foreign_input_urls.push_back(std::move(url));
+    }
+  }
+  return target;
 }
 
 class PartitionSync {
@@ -549,11 +574,7 @@ Result<PartitionPlan> plan_target(const std::string& root_url,
   if (!target.key.empty()) view.partition.set_key(target.key);
   view.partition.set_series(target.series);
   view.partition.set_has_own_sources(target.has_own_sources);
-  PartitionTarget remaining = target;
-  std::erase_if(remaining.withdrawals, [&](const proto::Retraction& withdrawal) {
-    return dataset::find_retraction(view.partition, withdrawal.source()) != nullptr;
-  });
-  return plan_partition(view, remaining, cache, stop_token);
+  return plan_partition(view, make_current_target(view, target), cache, stop_token);
 }
 
 void sync_partition(dataset::Log& log, JobCluster& cluster, const PartitionTarget& target,

@@ -118,6 +118,9 @@ Status add_declarations(const SyncOptions& options, PartitionTarget& target) {
     }
     return {};
   };
+  RS_ASSIGN_OR_RETURN(const auto exclusions,
+                      paths.resolve_patterns("--exclude", job.exclude_patterns));
+  for (const std::string& pattern : exclusions) target.inherited_exclusions.erase(pattern);
   RS_RETURN_IF_ERROR(
       add_patterns("--exclude", job.exclude_patterns, *input.mutable_exclude_patterns()));
   RS_RETURN_IF_ERROR(
@@ -216,6 +219,8 @@ PartitionTarget make_recorded_target(const proto::DatasetSnapshot& snapshot,
       has_pending_copy(partition)) {
     target.request.mutable_input_options()->clear_duplicate_files();
   }
+  const Strings& exclusions = partition.request().input_options().exclude_patterns();
+  target.inherited_exclusions.insert(exclusions.begin(), exclusions.end());
   target.key = partition.key();
   target.name_template = partition.name_template();
   target.foreign_input_urls = dataset::list_foreign_inputs(snapshot, partition);
