@@ -777,33 +777,37 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [952](bug-952-own-files-hide-absent-configured-mount.md) | Own files hide absent configured mount | fixed |
 | [953](bug-953-verify-ignores-replaced-skipped-copy.md) | Verify ignores replaced skipped copy | fixed |
 | [954](bug-954-repaired-first-file-stays-omitted.md) | Repaired first file stays omitted | fixed |
-| [955](bug-955-checksum-file-named-for-input-is-ignored.md) | Checksum file named for input is ignored | open |
-| [956](bug-956-advised-terminator-does-not-sort-late-file.md) | Advised terminator does not sort late file | open |
-| [957](bug-957-few-control-bytes-disable-padding-check.md) | Few control bytes disable padding check | open |
+| [955](bug-955-checksum-file-named-for-input-is-ignored.md) | Checksum file named for input is ignored | fixed |
+| [956](bug-956-advised-terminator-does-not-sort-late-file.md) | Advised terminator does not sort late file | fixed |
+| [957](bug-957-few-control-bytes-disable-padding-check.md) | Few control bytes disable padding check | fixed |
 | [960](bug-960-grown-csv-copy-with-other-quoting-is-sorted-twice.md) | Grown CSV copy with other quoting is sorted twice | open |
 | [961](bug-961-distant-copy-with-other-ends-is-sorted-twice.md) | Distant copy with other ends is sorted twice | open |
 | [962](bug-962-correction-that-moves-between-first-inputs-is-added.md) | Correction that moves between first inputs is added | open |
 | [963](bug-963-correction-in-undated-input-is-added-without-option.md) | Correction in undated input is added without option | open |
 | [964](bug-964-misspelt-later-key-field-of-small-files-is-accepted.md) | Misspelt later key field of small files is accepted | open |
 | [965](bug-965-merge-takes-next-delivery-for-a-repair.md) | Merge takes next delivery for a repair | fixed |
-| [966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md) | Step for missed night inherits exclusion of only other night | open |
+| [966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md) | Step for missed night inherits exclusion of only other night | fixed |
 | [967](bug-967-cache-outside-the-mount-table-hides-new-file.md) | Cache outside the mount table hides new file | open |
 | [968](bug-968-store-that-ignores-conditions-loses-confirmed-entry.md) | Store that ignores conditions loses confirmed entry | open |
 | [969](bug-969-downgrade-deletes-source-columns-of-release-2.0.md) | Downgrade deletes source columns of release 2.0 | open |
 | [970](bug-970-current-series-hides-overdue-one.md) | Current series hides overdue one | open |
 | [971](bug-971-archived-alias-is-not-reported-after-change-of-scope.md) | Archived alias is not reported after change of scope | open |
+| [972](bug-972-verify-misses-checksum-file-beside-link.md) | Verify misses checksum file beside link | fixed |
+| [973](bug-973-job-denied-the-log-misses-adoption-marker.md) | Job denied the log misses adoption marker | fixed |
+| [974](bug-974-since-of-one-pinned-url-applies-to-all.md) | Since of one pinned url applies to all | fixed |
+| [975](bug-975-padding-check-misses-pair-after-control-bytes.md) | Padding check misses pair after control bytes | open |
 | [980](bug-980-closing-gaps-sorts-nights-before-start.md) | Closing gaps sorts nights before start | fixed |
 | [981](bug-981-allow-empty-publishes-short-night.md) | Allow-empty publishes short night | fixed |
 | [982](bug-982-step-for-misdelivered-copy-withdraws-original.md) | Step for misdelivered copy withdraws original | fixed |
 | [983](bug-983-move-leaves-missed-dates-at-old-url.md) | Move leaves missed dates at old url | fixed |
-| [984](bug-984-missed-night-inherits-exclusion-of-only-other-night.md) | Missed night inherits exclusion of only other night | fixed |
 | [985](bug-985-night-committed-without-its-command-hides-gap.md) | Night committed without its command hides a gap | open |
 | [986](bug-986-open-transaction-drops-declarations.md) | Open transaction drops declarations | open |
-| [987](bug-987-paused-withdrawal-restores-ended-exclusion.md) | Paused withdrawal restores an ended exclusion | open |
-| [988](bug-988-paused-night-takes-files-of-next-night.md) | Paused night takes the files of the next night | open |
+| [987](bug-987-paused-withdrawal-restores-ended-exclusion.md) | Paused withdrawal restores an ended exclusion | fixed |
+| [988](bug-988-paused-night-takes-files-of-next-night.md) | Paused night takes the files of the next night | fixed |
 | [989](bug-989-renamed-correction-during-outage-is-added.md) | Renamed correction during an outage is added | open |
 | [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | open |
 | [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | open |
 | [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | open |
 | [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | open |
 | [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | open |
+| [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | open |

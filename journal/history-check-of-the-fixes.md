@@ -1,6 +1,6 @@
 # History check of the fixes
 
-A model tester who wrote none of the fixes since release 2.0 ran them with concurrent clients and faults, recorded each request and reply, and checked the record. The builds were commits f695c7dc to 425c3bf0.
+A model tester who wrote none of the fixes since release 2.0 ran them with concurrent clients and faults, recorded each request and reply, and checked the record. The builds were commits f695c7dc to 425c3bf0, and 8f03e419 for the fixes of bugs 987 and 988.
 
 ## Method
 
@@ -44,7 +44,7 @@ The load found only bug 990. The others came from reading the changes and pausin
 | Cause | Bugs |
 |---|---|
 | A step withdraws a URL, whatever its content is by then | 990, 994 |
-| A command decides once, and the log or the input changes before it ends | 987, 988, 989 |
+| A command decides once, and the log or the input changes before it ends | 987, 988, 989, 995 |
 | A record needs its command to reach a later step | 985, 986 |
 | The fixes of bugs 932, 936 and 980 cover only the tested input | 991, 992, 993 |
 
