@@ -17,7 +17,7 @@ that the error advises.
 
 ## Fix
 
-The job's check passes if `--include` names one of its files, and advises that option too.
+An empty field counts as present in a file that `--include` names, and the job's check advises that option too. The first fix waived the whole check, which caused [bug 912](bug-912-inclusion-accepts-misspelt-key.md).
 
 ## Cost
 

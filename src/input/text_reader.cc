@@ -235,7 +235,9 @@ class TextReader final : public text::RecordSink {
       const text::PartSummary& summary = decoder_->get_summary();
       part_.set_end_offset(summary.end_offset);
       part_.set_line_count(summary.line_count);
-      part_.set_present_field_mask(summary.present_field_mask);
+      // --include confirms that a field is empty on purpose, but not that the key is right.
+      part_.set_present_field_mask(summary.present_field_mask |
+                                   (file.is_included() ? summary.empty_field_mask : 0));
       part_.set_has_reached_file_end(summary.has_reached_file_end);
       content.set_size_bytes(size_bytes);
       content.set_header_bytes(file.header_bytes());

@@ -31,6 +31,7 @@ class LineFieldParser final : public RecordParser {
   ParsedRecord parse_record(std::string_view record) override {
     key_.clear();
     uint64_t present_field_mask = 0;
+    uint64_t empty_field_mask = 0;
     for (size_t index = 0; index < format_.key.size(); ++index) {
       const KeyField& field = format_.key[index];
       const std::optional<std::string_view> text =
@@ -40,6 +41,7 @@ class LineFieldParser final : public RecordParser {
       const std::string_view value = text.value_or("");
       // Indented lines start with empty fields.
       present_field_mask |= uint64_t{field.position == 0 || !value.empty()} << index;
+      empty_field_mask |= uint64_t{text && value.empty()} << index;
       if (is_null(field, value)) {
         key_.add_null(field.order);
       } else if (!key_.try_add_value(field.order, value)) {
@@ -49,7 +51,9 @@ class LineFieldParser final : public RecordParser {
                  describe_value_error(format_, field, sort::make_value_error(field.order, value))});
       }
     }
-    return {.key = key_.get_key(), .present_field_mask = present_field_mask};
+    return {.key = key_.get_key(),
+            .present_field_mask = present_field_mask,
+            .empty_field_mask = empty_field_mask};
   }
 
  private:

@@ -97,6 +97,7 @@ Status PartDecoder::end_record(std::string_view record, size_t file_bytes) {
     }
     ++summary_.row_count;
     summary_.present_field_mask |= parsed.present_field_mask;
+    summary_.empty_field_mask |= parsed.empty_field_mask;
     RS_RETURN_IF_ERROR(sink_.add_row(row, summary_.end_offset));
   }
   summary_.end_offset += file_bytes;

@@ -39,6 +39,7 @@ struct PartSummary {
   // Bit i: some row has the key's field i, even as a null. If no part of a job sets it, the key
   // probably has a mistyped path, or the lines have another delimiter.
   uint64_t present_field_mask = 0;
+  uint64_t empty_field_mask = 0;
   bool has_reached_file_end = false;
   // The record at `end_offset` stopped the decoder: it is too large, or ambiguous.
   std::optional<RecordDefect> fatal_defect;

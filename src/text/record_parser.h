@@ -16,9 +16,10 @@
 namespace rangesort::text {
 
 struct ParsedRecord {
-  std::string_view key;                  // Valid until the parser's next call.
-  uint64_t present_field_mask = 0;       // Bit i: the record has the key's field i, even as a null.
-  bool is_skipped = false;               // A blank line that is no record.
+  std::string_view key;             // Valid until the parser's next call.
+  uint64_t present_field_mask = 0;  // Bit i: the record has the key's field i, even as a null.
+  uint64_t empty_field_mask = 0;    // Bit i: that field of a line is empty, and so not present.
+  bool is_skipped = false;          // A blank line that is no record.
   std::unique_ptr<RecordDefect> defect;  // A pointer keeps the usual result small.
 };
 

@@ -45,38 +45,50 @@ std::set<std::string> list_divided_urls(const proto::JobRequest& request) {
   return urls;
 }
 
-Result<std::vector<std::string>> list_unsorted_urls(const std::string& output_url) {
+struct UnsortedFiles {
+  std::vector<std::string> urls;
+  bool has_changed_copy = false;  // A skipped duplicate has another version. It is not in `urls`.
+};
+
+Result<UnsortedFiles> list_unsorted_files(const std::string& output_url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   RS_ASSIGN_OR_RETURN(const auto job, output::read_published_job(*storage, output_url));
   if (!job) return make_error(StatusCode::kNotFound, "its manifest was deleted");
   RS_ASSIGN_OR_RETURN(input::InputChanges changes,
                       input::find_input_changes(*job, {}, dataset::resolve_job_input));
-  if (changes.late_urls.empty()) return changes.late_urls;
+  if (changes.late_urls.empty()) return UnsortedFiles();
   std::set<std::string> complete_urls = list_divided_urls(job->request());
   for (const proto::LateFile& file : changes.late_files) {
     if (file.size_bytes() == 0) complete_urls.insert(file.url());  // It has no record to lose.
   }
   std::erase_if(changes.late_urls, [&](const auto& url) { return complete_urls.contains(url); });
-  return changes.late_urls;
+  std::set<std::string_view> copy_urls;
+  for (const proto::SkippedFile& file : job->provenance().skipped_files()) {
+    if (file.reason() == proto::SkippedFile::DUPLICATE) copy_urls.insert(file.url());
+  }
+  const size_t copy_count =
+      std::erase_if(changes.late_urls, [&](const auto& url) { return copy_urls.contains(url); });
+  return UnsortedFiles{std::move(changes.late_urls), copy_count > 0};
 }
 
 }  // namespace
 
-Status check_unsorted_files(const std::string& output_url, VerifyReport& report) {
-  const Result<std::vector<std::string>> urls = list_unsorted_urls(output_url);
-  RS_RETURN_IF_ERROR(keep_outage(urls.status()));
-  if (!urls.ok()) {
+Result<bool> check_unsorted_files(const std::string& output_url, VerifyReport& report) {
+  const Result<UnsortedFiles> files = list_unsorted_files(output_url);
+  RS_RETURN_IF_ERROR(keep_outage(files.status()));
+  if (!files.ok()) {
     report.problems.push_back(fmt::format("the input of output={} may have unsorted files: {}",
-                                          output_url, get_message(urls.status())));
-    return {};
+                                          output_url, get_message(files.status())));
+    return false;
   }
-  for (size_t index = 0; index < std::min(urls->size(), kMaxNamedFileCount); ++index) {
+  const std::vector<std::string>& urls = files->urls;
+  for (size_t index = 0; index < std::min(urls.size(), kMaxNamedFileCount); ++index) {
     report.problems.push_back(fmt::format(
         "input file={} is not in output={}, like unsorted_file_count={} in all: sort or move them "
         "before you delete the input, or pass --output-only",
-        (*urls)[index], output_url, urls->size()));
+        urls[index], output_url, urls.size()));
   }
-  return {};
+  return files->has_changed_copy;
 }
 
 }  // namespace rangesort::tools

@@ -464,10 +464,16 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   if (!options.input_urls.empty() || options.allows_absent_input || !report.problems.empty()) {
     return report;
   }
-  RS_RETURN_IF_ERROR(std::ranges::any_of(manifest->input_urls, output::has_pinned_version)
-                         ? check_exported_totals(options.output_url, *manifest, report)
-                         : check_unsorted_files(options.output_url, report));
-  return report;
+  if (std::ranges::any_of(manifest->input_urls, output::has_pinned_version)) {
+    RS_RETURN_IF_ERROR(check_exported_totals(options.output_url, *manifest, report));
+    return report;
+  }
+  RS_ASSIGN_OR_RETURN(const bool has_changed_copy,
+                      check_unsorted_files(options.output_url, report));
+  if (!has_changed_copy || !report.problems.empty()) return report;
+  VerifyOptions listing_options = options;
+  listing_options.input_urls = manifest->input_urls;
+  return verify_output(listing_options, run_tasks);
 }
 
 }  // namespace rangesort::tools

@@ -47,6 +47,30 @@ std::string describe_absent_field(const text::TextFormat& format, size_t field_i
                          : "");
 }
 
+// Returns the index of the first key field that no record has, or one past the key's fields.
+size_t find_field_absent_from_job(const proto::JobRecord& job) {
+  // A dataset's job may have only a few late records. An earlier output has shown that its key is
+  // right, whether it is merged or mapped. Release 2.0 marked only the merged ones.
+  const auto has_job_key = [](const proto::InputFile& file) {
+    return file.has_job_key() || file.has_sorted_range();
+  };
+  const proto::PinnedInputs inputs(job);
+  if (job.request().has_dataset() || std::ranges::any_of(inputs.get_files(), has_job_key)) {
+    return text::kMaxKeyFieldCount;
+  }
+  uint64_t present_field_mask = 0;
+  proto::visit_text_parts(job, [&](const proto::InputFile&, const proto::TextPart& part, uint64_t) {
+    present_field_mask |= part.present_field_mask();
+  });
+  return std::countr_one(present_field_mask);
+}
+
+// No option accepts a field that the whole input lacks, unless lines have it as an empty one.
+std::string advise_for_empty_field(const text::TextFormat& format, const proto::InputFile& file) {
+  if (format.kind != text::FormatKind::kLines || file.is_included()) return "";
+  return "; an empty field counts as missing" + input::advise_inclusion(file);
+}
+
 }  // namespace
 
 std::vector<proto::BadFile> find_files_without_key(const proto::JobRecord& job) {
@@ -57,6 +81,7 @@ std::vector<proto::BadFile> find_files_without_key(const proto::JobRecord& job) 
   proto::InputFile current;
   uint64_t record_count = 0;
   uint64_t present_field_mask = 0;
+  std::optional<size_t> job_field_index;
   const auto end_file = [&] {
     const size_t field_index = std::countr_one(std::exchange(present_field_mask, 0));
     const uint64_t count = std::exchange(record_count, 0);
@@ -64,8 +89,12 @@ std::vector<proto::BadFile> find_files_without_key(const proto::JobRecord& job) 
         count < (field_index == 0 ? kMinCountForFirstField : kMinCountForLaterField)) {
       return;
     }
-    files.push_back(make_bad_file(current.url(), describe_absent_field(format, field_index, count) +
-                                                     input::advise_inclusion(current)));
+    if (!job_field_index) job_field_index = find_field_absent_from_job(job);
+    const std::string advice = *job_field_index < format.key.size()
+                                   ? advise_for_empty_field(format, current)
+                                   : input::advise_inclusion(current);
+    files.push_back(
+        make_bad_file(current.url(), describe_absent_field(format, field_index, count) + advice));
   };
   proto::visit_text_contents(
       job, [&](const proto::InputFile& file, const proto::MappedSplit::Content& content) {
@@ -111,10 +140,8 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
   std::optional<proto::JobError> error;
   uint64_t rejected_count = 0;
   uint64_t rejected_bytes = 0;
-  uint64_t present_field_mask = 0;
   proto::visit_text_parts(
       job, [&](const proto::InputFile& file, const proto::TextPart& part, uint64_t first_line) {
-        present_field_mask |= part.present_field_mask();
         for (const proto::BadRecord& record : part.rejected_records()) {
           if (error) return;
           rejected_bytes += record.ByteSizeLong() + file.url().size();
@@ -134,23 +161,14 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
                                                      counts.rejected_count(), limit));
         }
       });
-  // A dataset's job may have only a few late records. An earlier output has shown that its key is
-  // right, whether it is merged or mapped. Release 2.0 marked only the merged ones. With --include,
-  // the user has confirmed it.
-  const auto has_job_key = [](const proto::InputFile& file) {
-    return file.has_job_key() || file.has_sorted_range() || file.is_included();
-  };
-  const proto::PinnedInputs inputs(job);
-  if (error || counts.record_count() == 0 || request.has_dataset() ||
-      std::ranges::any_of(inputs.get_files(), has_job_key)) {
-    return error;
-  }
+  if (error || counts.record_count() == 0) return error;
   const text::TextFormat format = parse_format(request);
-  const size_t field_index = std::countr_one(present_field_mask);
+  const size_t field_index = find_field_absent_from_job(job);
   if (field_index >= format.key.size()) return std::nullopt;
+  const proto::PinnedInputs inputs(job);
   return create_malformed_error(request.input_urls(0),
                                 describe_absent_field(format, field_index, counts.record_count()) +
-                                    input::advise_inclusion(inputs.get_file(0)));
+                                    advise_for_empty_field(format, inputs.get_file(0)));
 }
 
 }  // namespace rangesort::scheduler
