@@ -161,6 +161,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [measurements-before-2.0](measurements-before-2.0.md): the figures of 1.0 to 1.3 and of development commits, and the calibration of the cost model.
 - [ledger-test](ledger-test.md): an oracle that knows only deliveries and declarations, and expected failures that follow the journal.
 - [review-of-changed-tests](review-of-changed-tests.md): an independent review of the tests that the fixes of 2.0's bugs changed.
+- [history-check-of-the-fixes](history-check-of-the-fixes.md): clients' histories under faults, checked after the fixes of 2.0's bugs.
 - [simulator-checks-after-a-shift-of-timing](simulator-checks-after-a-shift-of-timing.md): three checks of the simulator that were wrong, and their review.
 
 ## Bugs
@@ -748,10 +749,10 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [890](bug-890-outage-drops-exclusion-of-unreached-partition.md) | Outage drops exclusion of unreached partition | fixed |
 | [910](bug-910-feed-fails-after-rebuild-and-correction.md) | The change feed fails after a rebuild and a later correction | fixed |
 | [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
-| [912](bug-912-inclusion-accepts-misspelt-key.md) | Inclusion accepts misspelt key | open |
-| [913](bug-913-verify-refuses-touched-skipped-copy.md) | Verify refuses touched skipped copy | open |
+| [912](bug-912-inclusion-accepts-misspelt-key.md) | Inclusion accepts misspelt key | fixed |
+| [913](bug-913-verify-refuses-touched-skipped-copy.md) | Verify refuses touched skipped copy | fixed |
 | [914](bug-914-no-count-sorts-night-with-resent-file.md) | No count sorts night with resent file | open |
-| [915](bug-915-step-for-missed-night-drops-configured-exclusion.md) | Step for missed night drops configured exclusion | open |
+| [915](bug-915-step-for-missed-night-drops-configured-exclusion.md) | Step for missed night drops configured exclusion | fixed |
 | [916](bug-916-step-for-given-up-night-is-refused-for-its-count.md) | Step for given up night is refused for its count | open |
 | [917](bug-917-restored-compressed-change-cannot-be-applied.md) | Restored compressed change cannot be applied | open |
 | [918](bug-918-first-nightly-with-wrong-year-adds-missed-nights.md) | First nightly with wrong year adds missed nights | open |
@@ -808,6 +809,6 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | open |
 | [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | open |
 | [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | open |
-| [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | open |
+| [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | fixed |
 | [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | open |
 | [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | open |

@@ -1,4 +1,7 @@
 #include "sync/recorded_targets.h"
+#include "storage/url.h"
+
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <set>
@@ -144,14 +147,19 @@ Status add_declarations(const SyncOptions& options, PartitionTarget& target) {
   return {};
 }
 
-// Removes and returns the inherited exclusions that may be another partition's own: those of the
-// only other one, and all if they would wait for files that have not been seen.
+// Returns the exclusions of the newest other partition that may be its own, and removes them from
+// `request`. One is inherited only for files that have been seen, and if two or more others all
+// have it.
 Strings take_unconfirmed_exclusions(const proto::DatasetSnapshot& snapshot,
                                     const proto::Partition& partition, proto::JobRequest& request) {
+  if (partition.request().record_size() != 0) return {};
+  const std::vector<const proto::Partition*> others = list_models(snapshot, partition);
+  if (others.empty()) return {};
+  Strings& inherited = *request.mutable_input_options()->mutable_exclude_patterns();
+  if (find_missed_files(partition) == nullptr || others.size() == 1) inherited.Clear();
   Strings patterns;
-  if (partition.request().record_size() == 0 &&
-      (find_missed_files(partition) == nullptr || list_models(snapshot, partition).size() == 1)) {
-    patterns.Swap(request.mutable_input_options()->mutable_exclude_patterns());
+  for (const std::string& pattern : others.back()->request().input_options().exclude_patterns()) {
+    if (std::ranges::count(inherited, pattern) == 0) *patterns.Add() = pattern;
   }
   return patterns;
 }
@@ -197,8 +205,14 @@ Result<std::set<std::string>> match_partitions(const proto::DatasetSnapshot& sna
 
 bool only_closes_gap(const SyncOptions& options, const std::string& name, const std::string& key) {
   const auto is_exact = [&](const std::string& glob) {
-    return !dataset::has_wildcard(glob) &&
-           (dataset::matches_partition(glob, name) || dataset::matches_partition(glob, key));
+    // A directory selects its partitions as a wildcard does.
+    const std::string last_component =
+        storage::get_base_name(std::string(absl::StripSuffix(glob, "/")));
+    const auto names_text = [&](const std::string& text) {
+      return dataset::matches_partition(glob, text) &&
+             dataset::matches_partition(last_component, storage::get_base_name(text));
+    };
+    return !dataset::has_wildcard(glob) && (names_text(name) || names_text(key));
   };
   return options.job.allow_empty && !options.night &&
          std::ranges::none_of(options.partition_globs, is_exact) &&

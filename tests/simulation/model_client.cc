@@ -35,6 +35,7 @@ bool ModelClient::is_awaiting_reply() const {
 }
 
 void ModelClient::handle_timer() {
+  ++timer_count_;
   EventLoop& loop = world_.loop;
   std::erase_if(pending_requests_, [&](const PendingRequest& pending) {
     if (!pending.has_reply && pending.session->is_open && loop.get_time() < pending.deadline_ms) {

@@ -32,6 +32,7 @@ class ModelClient {
 
   const Options& get_options() const { return options_; }
   bool is_awaiting_reply() const;
+  uint64_t get_timer_count() const { return timer_count_; }
   virtual bool has_succeeded() const { return status_.state() == proto::SUCCEEDED; }
   // The last status that a coordinator reported.
   const proto::JobStatus& get_status() const { return status_; }
@@ -66,6 +67,7 @@ class ModelClient {
 
   Options options_;
   std::list<PendingRequest> pending_requests_;
+  uint64_t timer_count_ = 0;
   proto::JobStatus status_;
 };
 

@@ -848,15 +848,20 @@ void run_scenario(World& world, const Scenario& scenario) {
   int64_t verification_ms = 0;
   int64_t last_event_ms = loop.get_time();
   bool is_verifying = false;
-  // The model client pauses at random between requests. Once the job has succeeded, that time is
-  // not the system's, whereas the time that a request waits for its reply is.
+  // The model client pauses at random between requests. The pause during which the job succeeds
+  // is not the system's time, whereas all later time is.
+  std::optional<uint64_t> success_timer_count;
   int64_t client_pause_ms = 0;
   bool is_client_pausing = false;
   loop.run_until(loop.get_time() + kTimeoutMs, [&] {
     if (is_verifying) verification_ms += loop.get_time() - last_event_ms;
     if (is_client_pausing) client_pause_ms += loop.get_time() - last_event_ms;
     last_event_ms = loop.get_time();
-    is_client_pausing = world.event_counts.contains("job_succeeded") && !client.is_awaiting_reply();
+    if (!success_timer_count && world.event_counts.contains("job_succeeded")) {
+      success_timer_count = client.get_timer_count();
+    }
+    is_client_pausing =
+        success_timer_count == client.get_timer_count() && !client.is_awaiting_reply();
     is_verifying = is_only_verifying(world);
     return checker.has_violation() || client.has_succeeded() || world.has_job_failed;
   });
