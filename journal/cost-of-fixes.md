@@ -101,3 +101,20 @@ What stands in the way:
 - `verify` parses the input list twice, for 0.9 s each.
 - Every command spends 3 to 4 ms more than 1.2 on its start. Much of a flat profile is the declaration of options.
 - The Python reader gets its records through a pipe, whose lock keeps writer and reader from copying at once. A socket pair took 0.37 s instead of 0.44 for 1 GB, and was not adopted.
+
+## The fixes since 2.0
+
+These costs are counted from the code, unless they have a time. Each bug's file has its own.
+
+| Where | Cost |
+|---|---|
+| Listing | On S3, one more request for each directory above the input. Hadoop's `.crc` files, 0.8% of their data. Up to 17 headers of CSV or TSV files. The start of up to 1,000 bad files. |
+| Map | A CSV record with a quote is hashed twice. |
+| Commit | Two more requests on S3. 21 s more on sshfs with a cache. |
+| State on S3 | One more PUT for each submission, change or cancellation. |
+| `dataset sync` | One more log entry for each night. 16 more bytes for each source beyond the 31 nearest partitions. A sync without work took 0.09 s instead of 0.04 s on a busy machine. |
+| `rangesort-nightly` | A repeat reads its whole night, unless it has `--verify-bytes`. |
+| Readers on S3 | One HEAD request for a standalone output, and one GetBucketVersioning for a glob. |
+| `verify` | One listing of the input, and every source table of a dataset. For a deduplicated output, up to 1 GiB more is read in the client. |
+| Availability | The [parity of `start_host.sh`](minio-parity.md) tolerates fewer lost hosts. The changelog lists the new refusals. |
+| Formats | Wire protocol 6. Optional members in the manifest, the input list, the state log and the dataset log. Manifest version 3 for an output with a source column on S3. |
