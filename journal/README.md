@@ -806,9 +806,9 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [987](bug-987-paused-withdrawal-restores-ended-exclusion.md) | Paused withdrawal restores an ended exclusion | fixed |
 | [988](bug-988-paused-night-takes-files-of-next-night.md) | Paused night takes the files of the next night | fixed |
 | [989](bug-989-renamed-correction-during-outage-is-added.md) | Renamed correction during an outage is added | open |
-| [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | open |
+| [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | fixed |
 | [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | open |
 | [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | open |
 | [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | fixed |
-| [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | open |
+| [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | fixed |
 | [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | open |

@@ -1,6 +1,7 @@
 #include "dataset/maintenance.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/shell_quoting.h"
@@ -15,9 +16,11 @@ namespace rangesort::dataset {
 namespace {
 
 // Returns hash_source_id of each withdrawn or restored source that matches, or has a copy that
-// does.
+// does. A URL that is itself one of `file_globs` names only the last such source in each partition,
+// since the earlier ones are what that has corrected.
 Result<std::set<uint64_t>> match_withdrawn_sources(const std::string& root_url,
                                                    const proto::DatasetSnapshot& snapshot,
+                                                   std::span<const std::string> file_globs,
                                                    PathMatcher& matcher) {
   std::set<uint64_t> withdrawn_hashes;
   std::set<std::string> table_ids;
@@ -32,18 +35,27 @@ Result<std::set<uint64_t>> match_withdrawn_sources(const std::string& root_url,
     }
   }
   std::set<uint64_t> matching_hashes;
-  for (const std::string& table_id : table_ids) {
-    RS_ASSIGN_OR_RETURN(const auto entries, read_url_index(root_url, table_id));
-    const auto is_withdrawn = [&](const UrlIndexEntry& entry) {
-      return withdrawn_hashes.contains(entry.source_hash);
-    };
-    if (std::ranges::none_of(entries, is_withdrawn)) continue;
-    RS_ASSIGN_OR_RETURN(const proto::SourceTable table, read_source_table(root_url, table_id));
-    for (int index = 0; index < table.rows_size(); ++index) {
-      if (is_withdrawn(entries[index]) && matcher.match_path(table.rows(index).file().url())) {
-        matching_hashes.insert(entries[index].source_hash);
+  const auto is_withdrawn = [&](const UrlIndexEntry& entry) {
+    return withdrawn_hashes.contains(entry.source_hash);
+  };
+  for (const proto::Partition& partition : snapshot.partitions()) {
+    std::map<std::string, uint64_t> last_hashes;  // By exact URL.
+    for (const proto::SourceTableInfo& info : partition.tables()) {
+      if (!table_ids.contains(info.table_id())) continue;
+      RS_ASSIGN_OR_RETURN(const auto entries, read_url_index(root_url, info.table_id()));
+      if (std::ranges::none_of(entries, is_withdrawn)) continue;
+      RS_ASSIGN_OR_RETURN(const auto table, read_source_table(root_url, info.table_id()));
+      for (int index = 0; index < table.rows_size(); ++index) {
+        const std::string& url = table.rows(index).file().url();
+        if (!is_withdrawn(entries[index]) || !matcher.match_path(url)) continue;
+        if (has_exact_url(file_globs, url)) {
+          last_hashes[url] = entries[index].source_hash;
+        } else {
+          matching_hashes.insert(entries[index].source_hash);
+        }
       }
     }
+    for (const auto& [url, hash] : last_hashes) matching_hashes.insert(hash);
   }
   return matching_hashes;
 }
@@ -158,7 +170,7 @@ Result<std::vector<std::string>> restore_files(Log& log,
     urls.clear();
     PathMatcher matcher("--file", file_globs);
     RS_ASSIGN_OR_RETURN(const auto hashes,
-                        match_withdrawn_sources(log.get_root_url(), head, matcher));
+                        match_withdrawn_sources(log.get_root_url(), head, file_globs, matcher));
     Changes changes;
     for (const proto::Partition& partition : head.partitions()) {
       end_acknowledgements(partition, file_globs, matcher, urls, changes);

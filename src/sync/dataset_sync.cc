@@ -426,6 +426,21 @@ class DatasetSync {
     return {};
   }
 
+  // A command without --input that has a file's URL in --allow-overlap is run to add that file.
+  Status check_admitted_files(const PartitionTarget& target, const PartitionResult& result) const {
+    if (!has_only_recorded_inputs(options_)) return {};
+    for (const std::string& url : result.withdrawn_urls) {
+      if (!has_exact_url(target.request.input_options().overlap_patterns(), url)) continue;
+      return make_path_error(StatusCode::kFailedPrecondition, url,
+                             "path={} is in --allow-overlap, but its content is withdrawn, so the "
+                             "dataset lacks its records; to add them, run `rangesort dataset "
+                             "restore {} --file {}`, and repeat only this command",
+                             url, quote_argument(options_.root_url),
+                             quote_argument(escape_glob(url)));
+    }
+    return {};
+  }
+
   void check_result(const PartitionTarget& target, PartitionResult& result) {
     const proto::Partition* const partition = dataset::find_partition(get_snapshot(), target.name);
     const bool has_outputs = partition != nullptr && !partition->outputs().empty();
@@ -446,6 +461,7 @@ class DatasetSync {
                      fmt::join(target.request.input_urls(), " ")),
           kReasonNoFiles);
     }
+    result.status.Update(check_admitted_files(target, result));
     if (!has_outputs || !target.request.has_expected_record_count() || options_.is_dry_run) return;
     const uint64_t record_count = dataset::sum_live_totals(*partition).record_count();
     const uint64_t expected_count = target.request.expected_record_count();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/random_id.h"
 #include "base/shell_quoting.h"
@@ -32,7 +33,13 @@ constexpr int kMaxRoundCount = 5;
 // By the source of each file's last row.
 using Selection = std::map<SourceKey, std::vector<SelectedFile>>;
 
-Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions& options) {
+// By partition and URL.
+using FileSet = std::set<std::pair<std::string, std::string>>;
+
+// Leaves out `withdrawn_files`, whose content this command has withdrawn: any other content at
+// such a URL is its correction.
+Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions& options,
+                               const FileSet& withdrawn_files) {
   RS_ASSIGN_OR_RETURN(const auto partitions,
                       dataset::select_partitions(log.get_snapshot(), options.partition_glob));
   dataset::PathMatcher matcher("--file", options.file_globs);
@@ -50,6 +57,7 @@ Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions&
           }
         }));
     for (const auto& [url, row] : last_rows) {
+      if (withdrawn_files.contains({partition->name(), url})) continue;
       const auto& [key, is_moved] = row;
       selection[key].push_back({{partition->name(), url}, is_moved});
       const auto& [first_key, first_name] =
@@ -224,12 +232,29 @@ Status check_withdrawn(const proto::DatasetSnapshot& snapshot, const PartitionTa
   return {};
 }
 
+// Adds the originals of the sources that `targets` have withdrawn.
+void add_withdrawn_files(std::span<const PartitionTarget> targets,
+                         std::span<const WithdrawnSource> sources, FileSet& files) {
+  std::set<SourceKey> keys;
+  for (const PartitionTarget& target : targets) {
+    for (const proto::Retraction& withdrawal : target.withdrawals) {
+      keys.insert(dataset::get_source_key(withdrawal.source()));
+    }
+  }
+  for (const WithdrawnSource& source : sources) {
+    if (keys.contains(dataset::get_source_key(source.id))) {
+      files.emplace(source.partition, source.url);
+    }
+  }
+}
+
 // Adds the selected sources that `result` lacks, and returns the targets of the live ones.
 Result<std::vector<PartitionTarget>> plan_withdrawals(const dataset::Log& log,
                                                       const WithdrawalOptions& options,
+                                                      const FileSet& withdrawn_files,
                                                       std::set<std::string>& skipped_urls,
                                                       WithdrawalResult& result) {
-  RS_ASSIGN_OR_RETURN(Selection selection, select_files(log, options));
+  RS_ASSIGN_OR_RETURN(Selection selection, select_files(log, options, withdrawn_files));
   for (const WithdrawnSource& source : result.sources) {
     selection.erase(dataset::get_source_key(source.id));
   }
@@ -297,12 +322,15 @@ Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
   if (!options.is_dry_run) RS_RETURN_IF_ERROR(dataset::commit_published_transactions(log));
   WithdrawalResult result;
   std::set<std::string> skipped_urls;
-  RS_ASSIGN_OR_RETURN(auto targets, plan_withdrawals(log, options, skipped_urls, result));
+  FileSet withdrawn_files;
+  RS_ASSIGN_OR_RETURN(auto targets,
+                      plan_withdrawals(log, options, withdrawn_files, skipped_urls, result));
   JobCluster cluster(cluster_options, options.root_url, stop);
   // A job for which the command waits may commit further files that match.
   for (int round_count = 1; !targets.empty() && !options.is_dry_run; ++round_count) {
     if (!run_withdrawals(log, cluster, targets, stop.get_token(), result.sync)) break;
-    auto next_targets = plan_withdrawals(log, options, skipped_urls, result);
+    add_withdrawn_files(targets, result.sources, withdrawn_files);
+    auto next_targets = plan_withdrawals(log, options, withdrawn_files, skipped_urls, result);
     if (!next_targets.ok() || (round_count == kMaxRoundCount && !next_targets->empty())) {
       result.sync.partitions.back().status = make_error(
           StatusCode::kUnavailable, "further files may match --file by now; repeat the command{}",

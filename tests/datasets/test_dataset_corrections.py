@@ -1,10 +1,13 @@
 """Corrections, withdrawals and rebuilds change records in one version, and keep the tie order."""
 
+import re
+
 import numpy as np
 import pytest
 
 from support.datasets import REBUILD, RETRACT, Dataset, make_scans
-from support.pending_files import keep_both_contents, list_pending_files, run_step
+from support.pending_files import (get_steps, keep_both_contents, list_pending_files,
+                                   run_printed_command, run_step)
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
 REPLACE = ("--changed-files", "replace")
@@ -196,6 +199,33 @@ def test_withdrawal_for_a_correction_covers_the_copies(dataset):
     for options in (REPLACE, ()):
         dataset.run_sync(*options)
         dataset.check_records([parts["b"], corrected])
+
+
+@pytest.mark.parametrize("is_overlapping", [False, True])
+def test_step_fails_if_its_new_content_is_withdrawn_and_advice_adds_only_that(dataset,
+                                                                              is_overlapping):
+    parts = sort_rounds(dataset, "ab")
+    dataset.deliver_file(f"{SECOND}/copy.dat", parts["a"])
+    dataset.run_sync()
+    corrected = dataset.deliver_file(f"{FIRST}/a.dat", parts["a"][:450] if is_overlapping else None)
+    dataset.run_sync(expected_status=4)
+    withdrawal, addition = get_steps(dataset, f"{FIRST}/a.dat")["replace"]["commands"]
+    for command in (withdrawal, addition, withdrawal):
+        run_printed_command(dataset, command)
+    with pytest.raises(AssertionError, match="its content is withdrawn") as failure:
+        run_printed_command(dataset, addition)
+    # A scheduled command may have the option for good.
+    dataset.run_sync("--allow-overlap", dataset.get_file_url(f"{FIRST}/a.dat"))
+    dataset.check_records([parts["b"]])
+    restoration = re.search(r"run `([^`]*)`", str(failure.value))[1]
+    for command in (restoration, restoration, addition):
+        run_printed_command(dataset, command)
+    dataset.run_sync()
+    dataset.check_records([parts["b"], corrected])
+    dataset.run_command("restore", "--file", dataset.get_file_url(f"{SECOND}/copy.dat"))
+    if not is_overlapping:
+        dataset.run_sync(expected_status=None)
+        dataset.check_records([parts["b"], corrected, parts["a"]])
 
 
 def test_rebuild_reads_renamed_and_kept_files_in_their_order(dataset):
