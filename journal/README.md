@@ -754,7 +754,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [914](bug-914-no-count-sorts-night-with-resent-file.md) | No count sorts night with resent file | open |
 | [915](bug-915-step-for-missed-night-drops-configured-exclusion.md) | Step for missed night drops configured exclusion | fixed |
 | [916](bug-916-step-for-given-up-night-is-refused-for-its-count.md) | Step for given up night is refused for its count | open |
-| [917](bug-917-restored-compressed-change-cannot-be-applied.md) | Restored compressed change cannot be applied | open |
+| [917](bug-917-restored-compressed-change-cannot-be-applied.md) | Restored compressed change cannot be applied | fixed |
 | [918](bug-918-first-nightly-with-wrong-year-adds-missed-nights.md) | First nightly with wrong year adds missed nights | open |
 | [919](bug-919-acknowledged-mistyped-date-fails-strict-read.md) | Acknowledged mistyped date fails strict read | open |
 | [930](bug-930-failed-nightly-moves-start-of-dataset.md) | Failed nightly moves start of dataset | fixed |

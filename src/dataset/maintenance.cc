@@ -6,6 +6,7 @@
 
 #include "base/shell_quoting.h"
 #include "dataset/name_patterns.h"
+#include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
@@ -90,19 +91,33 @@ Status add_restoration(const std::string& root_url, const proto::Partition& part
   return {};
 }
 
-// A directory or a glob may be meant only for the withdrawn files in it.
+// A directory or a glob may be meant only for the withdrawn files in it. The acknowledgement of a
+// verdict holds with and without .gz or .zst, and so ends under each of those URLs.
 void end_acknowledgements(const proto::Partition& partition,
                           std::span<const std::string> file_globs, PathMatcher& matcher,
                           std::vector<std::string>& urls, Changes& changes) {
+  const auto is_named = [&](const proto::PendingFile& file) {
+    return has_exact_url(file_globs, file.file().url()) && matcher.match_path(file.file().url());
+  };
+  std::set<VerdictKey> named_keys;
+  for (const proto::PendingFile& file : partition.pending_files()) {
+    if (is_named(file) && is_verdict(file)) named_keys.insert(get_verdict_key(file.file()));
+  }
   proto::PendingChange change;
   for (const proto::PendingFile& file : partition.pending_files()) {
-    if (!has_exact_url(file_globs, file.file().url())) continue;
+    const bool is_selected =
+        is_named(file) || (is_verdict(file) && named_keys.contains(get_verdict_key(file.file())));
     // A repeated command finds the file pending, and succeeds without a change.
-    if (!matcher.match_path(file.file().url()) || !file.is_acknowledged()) continue;
+    if (!is_selected || !file.is_acknowledged()) continue;
+    // The named entry stands for the file that has left this URL.
+    if (!is_named(file) && file.is_absent()) {
+      *change.add_resolved() = make_pending_url(file.file().url(), file.reason());
+      continue;
+    }
     urls.push_back(file.file().url());
     (*change.add_added() = file).clear_is_acknowledged();
   }
-  if (change.added().empty()) return;
+  if (change.added().empty() && change.resolved().empty()) return;
   change.set_partition(partition.name());
   *changes.emplace_back().mutable_pending() = std::move(change);
 }

@@ -228,6 +228,24 @@ def test_step_fails_if_its_new_content_is_withdrawn_and_advice_adds_only_that(da
         dataset.check_records([parts["b"], corrected, parts["a"]])
 
 
+@pytest.mark.parametrize("restored_name", ["a.dat", "a.dat.gz"])
+def test_acknowledged_change_that_is_compressed_is_restored_by_either_url(dataset, restored_name):
+    parts = sort_rounds(dataset, "ab")
+    corrected = dataset.deliver_file(f"{FIRST}/a.dat")
+    dataset.run_sync(expected_status=4)
+    run_step(dataset, f"{FIRST}/a.dat", "keep")
+    dataset.delete_file(f"{FIRST}/a.dat")
+    dataset.deliver_file(f"{FIRST}/a.dat.gz", corrected)
+    dataset.run_sync(*REPLACE)
+    dataset.check_records(parts.values())
+    for _ in range(2):
+        dataset.run_command("restore", "--file", dataset.get_file_url(f"{FIRST}/{restored_name}"))
+    run_step(dataset, f"{FIRST}/a.dat.gz", "replace")
+    dataset.run_sync()
+    assert list_pending_files(dataset) == []
+    dataset.check_records([parts["b"], corrected])
+
+
 def test_rebuild_reads_renamed_and_kept_files_in_their_order(dataset):
     parts = sort_rounds(dataset, "abc")
     dataset.deliver_file(f"{FIRST}/twin.dat", parts["b"])
