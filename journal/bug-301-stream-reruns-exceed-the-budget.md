@@ -12,4 +12,4 @@ Optional work is 79.6 MB, and the budget 75.4 MB. The run has slow links, satura
 
 ## Test
 
-`test_optional_work_on_streams_stays_within_the_budget` is an expected failure.
+See bug 691.

@@ -10,6 +10,8 @@ The search for checksum files above the input added a few storage requests to ea
 
 The first guess was a slower system. Over seeds 1 to 12, `idle-standby` took 11.3 to 12.5 s before and 11.2 to 13.0 s after; `input-resent-twice` took 28.2 to 31.7 s and 28.3 to 30.8 s. The limit of the latter lies within that spread, so another shift may fail it again.
 
+The shift also cost ten expected failures of the open bugs 672, 673 and 691, whose seeds no longer reach their causes. The seeds that `tests/simulation/CMakeLists.txt` keeps for fixed bugs have probably lost their histories too.
+
 Each new check accepts histories that the old one refused: those in the table's middle column.
 
 ## Independent review
