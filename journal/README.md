@@ -751,12 +751,12 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
 | [912](bug-912-inclusion-accepts-misspelt-key.md) | Inclusion accepts misspelt key | fixed |
 | [913](bug-913-verify-refuses-touched-skipped-copy.md) | Verify refuses touched skipped copy | fixed |
-| [914](bug-914-no-count-sorts-night-with-resent-file.md) | No count sorts night with resent file | open |
+| [914](bug-914-no-count-sorts-night-with-resent-file.md) | No count sorts night with resent file | fixed |
 | [915](bug-915-step-for-missed-night-drops-configured-exclusion.md) | Step for missed night drops configured exclusion | fixed |
-| [916](bug-916-step-for-given-up-night-is-refused-for-its-count.md) | Step for given up night is refused for its count | open |
+| [916](bug-916-step-for-given-up-night-is-refused-for-its-count.md) | Step for given up night is refused for its count | fixed |
 | [917](bug-917-restored-compressed-change-cannot-be-applied.md) | Restored compressed change cannot be applied | fixed |
-| [918](bug-918-first-nightly-with-wrong-year-adds-missed-nights.md) | First nightly with wrong year adds missed nights | open |
-| [919](bug-919-acknowledged-mistyped-date-fails-strict-read.md) | Acknowledged mistyped date fails strict read | open |
+| [918](bug-918-first-nightly-with-wrong-year-adds-missed-nights.md) | First nightly with wrong year adds missed nights | fixed |
+| [919](bug-919-acknowledged-mistyped-date-fails-strict-read.md) | Acknowledged mistyped date fails strict read | fixed |
 | [930](bug-930-failed-nightly-moves-start-of-dataset.md) | Failed nightly moves start of dataset | fixed |
 | [931](bug-931-failed-nightly-with-wrong-year-adds-missed-nights.md) | Failed nightly with wrong year adds missed nights | fixed |
 | [932](bug-932-step-for-missed-night-sorts-only-first-input.md) | Step for missed night sorts only first input | fixed |
@@ -808,7 +808,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [989](bug-989-renamed-correction-during-outage-is-added.md) | Renamed correction during an outage is added | open |
 | [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | fixed |
 | [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | open |
-| [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | open |
+| [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | fixed |
 | [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | fixed |
 | [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | fixed |
 | [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | open |

@@ -6,6 +6,7 @@
 #include "base/late_output.h"
 #include "base/shell_quoting.h"
 #include "base/units.h"
+#include "dataset/input_owner.h"
 #include "dataset/name_patterns.h"
 #include "dataset/output_search.h"
 #include "dataset/partition_format.h"
@@ -41,6 +42,17 @@ void drop_unmergeable_empty_outputs(SelectedOutputs& outputs) {
     return !has_live_records(*output.partition) &&
            !can_merge_formats(output.partition->request(), request);
   });
+}
+
+// Such a partition may be a mistyped date. It is no gap until a later one of its series has files.
+bool is_given_up_beyond_end(const proto::DatasetSnapshot& snapshot,
+                            const proto::Partition& partition) {
+  if (!is_given_up(partition) || has_had_files(partition)) return false;
+  const std::vector<const proto::Partition*> partitions = list_ordered_partitions(snapshot);
+  return std::none_of(std::ranges::find(partitions, &partition), partitions.end(),
+                      [&](const proto::Partition* later) {
+                        return later->series() == partition.series() && has_had_files(*later);
+                      });
 }
 
 }  // namespace
@@ -147,6 +159,7 @@ std::vector<SelectionWarning> OutputSelection::list_warnings() const {
     warnings.push_back(make_unlogged_warning(log_.get_root_url(), url));
   }
   for (const proto::Partition* partition : list_partitions()) {
+    if (has_selected_root_ && is_given_up_beyond_end(get_snapshot(), *partition)) continue;
     std::vector<std::string> problems =
         describe_problems(log_.get_root_url(), get_snapshot(), *partition);
     if (partition->is_expired()) problems.emplace_back("it has expired, and is left out");

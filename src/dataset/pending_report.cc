@@ -69,6 +69,16 @@ std::string describe_steps(const std::string& root_url, const proto::DatasetSnap
   return text;
 }
 
+// --allow-empty does not end the recorded count of a partition that has records.
+std::string format_acceptance_options(const proto::Partition& partition) {
+  for (const PendingFile& entry : partition.pending_files()) {
+    if (const std::optional<CountMismatch> mismatch = find_count_mismatch(entry)) {
+      return fmt::format("--allow-empty --expect-records {}", mismatch->record_count);
+    }
+  }
+  return "--allow-empty";
+}
+
 bool lacks_output(const proto::Partition& partition) {
   return partition.outputs().empty() && !partition.is_expired() &&
          partition.pending_files().empty();
@@ -132,14 +142,15 @@ std::vector<std::string> describe_problems(const std::string& root_url,
     // A sync that names it sorts its files, although their directory is acknowledged.
     problems.push_back(fmt::format(
         "given up: it precedes the dataset's first partition; to sort its files, run `{} "
-        "--allow-empty`; to leave it out for good, run `rangesort dataset expire {} --partition "
+        "{}`; to leave it out for good, run `rangesort dataset expire {} --partition "
         "{}`",
-        sync_command, quote_argument(root_url), quote_argument(escape_glob(partition.name()))));
+        sync_command, format_acceptance_options(partition), quote_argument(root_url),
+        quote_argument(escape_glob(partition.name()))));
   } else if (is_given_up(partition)) {
     problems.push_back(fmt::format(
         "given up: it has no output, and all its files are acknowledged; deliver them, or run `{} "
-        "--allow-empty` to commit whatever a sync of it accepts, even no record",
-        sync_command));
+        "{}` to commit whatever a sync of it accepts, even no record",
+        sync_command, format_acceptance_options(partition)));
   }
   return problems;
 }

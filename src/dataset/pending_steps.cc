@@ -1,5 +1,6 @@
 #include "dataset/pending_steps.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -127,11 +128,10 @@ class StepBuilder {
                       0, {format_sync(" --allow-empty")});
     }
     add_keep_step("give up its present files");
-    static const std::regex kWrongCount(
-        R"(record_count=(\d+)[^=]*(=\d+ )?differs from --expect-records)");
-    if (std::smatch match; std::regex_search(entry_.message(), match, kWrongCount)) {
-      return add_step("add", "accept and add its record_count=" + match.str(1), std::nullopt, 0,
-                      {format_sync(" --expect-records " + match.str(1))});
+    if (const std::optional<CountMismatch> mismatch = find_count_mismatch(entry_)) {
+      return add_step("add", "accept and add its " + format_count(mismatch->record_count),
+                      std::nullopt, 0,
+                      {format_sync(fmt::format(" --expect-records {}", mismatch->record_count))});
     }
     add_sort_step("");
   }
@@ -205,6 +205,20 @@ class StepBuilder {
 };
 
 }  // namespace
+
+std::optional<CountMismatch> find_count_mismatch(const PendingFile& entry) {
+  static const std::regex kWrongCount(
+      R"(record_count=(\d+)[^=]*(?:=\d+ )?differs from --expect-records=(\d+))");
+  std::smatch match;
+  CountMismatch mismatch;
+  if (entry.reason() != PendingFile::MISSED ||
+      !std::regex_search(entry.message(), match, kWrongCount) ||
+      !absl::SimpleAtoi(match.str(1), &mismatch.record_count) ||
+      !absl::SimpleAtoi(match.str(2), &mismatch.expected_record_count)) {
+    return std::nullopt;
+  }
+  return mismatch;
+}
 
 std::vector<PendingStep> list_steps(const std::string& root_url,
                                     const proto::DatasetSnapshot& snapshot,

@@ -22,6 +22,14 @@ struct PendingStep {
   std::vector<std::string> commands;  // For a shell, in order.
 };
 
+struct CountMismatch {
+  uint64_t record_count = 0;
+  uint64_t expected_record_count = 0;
+};
+
+// Returns the counts of a missed input that a listing or a job has refused for --expect-records.
+std::optional<CountMismatch> find_count_mismatch(const proto::PendingFile& entry);
+
 // Returns the alternatives for an entry of `partition`. Returns none if the files must be repaired
 // first.
 std::vector<PendingStep> list_steps(const std::string& root_url,

@@ -161,7 +161,7 @@ Status check_list_size(const InputListing& listing) {
 }
 
 void check_record_count(const proto::JobRequest& request, const InputListing& listing,
-                        RefusalList& refusals) {
+                        bool is_dataset_input, RefusalList& refusals) {
   const std::string inputs =
       request.input_urls_size() == 1
           ? request.input_urls(0)
@@ -170,9 +170,9 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
   for (const proto::InputFile& file : listing.files) {
     record_count -= file.sources().retracted_count();
   }
-  // Only the maps find the copies, whose records do not count.
+  // Only the maps find the copies, and the files that a dataset leaves out. Neither counts.
   const bool may_skip_excess =
-      request.input_options().duplicate_files() == proto::DUPLICATES_SKIP &&
+      (is_dataset_input || request.input_options().duplicate_files() == proto::DUPLICATES_SKIP) &&
       listing.files.size() > 1 && record_count > request.expected_record_count();
   if (request.has_expected_record_count() && record_count != request.expected_record_count() &&
       !may_skip_excess) {
@@ -257,15 +257,15 @@ void add_corrected_files(const proto::JobRecord& job, const InputSelection& sele
   }
 }
 
-Result<InputListing> check_selection(const proto::JobRequest& request, const proto::JobRecord& job,
-                                     InputSelection selection) {
+Result<InputListing> check_selection(const proto::JobRequest& request,
+                                     const ListingContext& context, InputSelection selection) {
   InputListing listing{.notices = std::move(selection.notices),
                        .provenance = std::move(selection.provenance),
                        .sorted_urls = std::move(selection.sorted_urls),
                        .format = proto::make_record_format(request),
                        .is_complete = selection.omissions.get_count() == 0};
   describe_sorted_ranges(request, selection);
-  check_files(request, job, selection);
+  check_files(request, *context.job, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
   settle_bad_files(request, selection, listing);
   RS_RETURN_IF_ERROR(add_readable_heads(request, listing.provenance));
@@ -287,7 +287,7 @@ Result<InputListing> check_selection(const proto::JobRequest& request, const pro
   if (!request.prepare() && refusals.get_count() == 0 &&
       (!request.has_text_format() || listing.total_bytes == 0) &&
       std::ranges::none_of(listing.files, proto::is_compressed)) {
-    check_record_count(request, listing, refusals);
+    check_record_count(request, listing, context.filter_files != nullptr, refusals);
   }
   listing.refusal = refusals.get_status();
   return listing;
@@ -314,8 +314,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   guarded_context.cache_guard = &cache_guard;
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, guarded_context));
   storage::wait_for_version_resolution(selection.files);
-  if (!request.has_text_format())
-    return check_selection(request, *context.job, std::move(selection));
+  if (!request.has_text_format()) return check_selection(request, context, std::move(selection));
   const bool is_own_listing = !context.job->job_id().empty();
   RS_ASSIGN_OR_RETURN(
       const proto::RecordFormat format,
@@ -323,7 +322,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
                           is_own_listing, selection));
   proto::JobRequest resolved_request = request;
   proto::set_record_format(format, resolved_request);
-  return check_selection(resolved_request, *context.job, std::move(selection));
+  return check_selection(resolved_request, context, std::move(selection));
 }
 
 Result<InputListing> list_inputs(const proto::JobRequest& request) {

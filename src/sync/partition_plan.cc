@@ -11,6 +11,7 @@
 #include "dataset/job_transaction.h"
 #include "dataset/partition_format.h"
 #include "dataset/pending_changes.h"
+#include "dataset/pending_steps.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_lookup.h"
 #include "dataset/source_table.h"
@@ -400,14 +401,28 @@ class PartitionPlanner {
     outcome_.pending_files.push_back(
         dataset::make_missed_input(request_.input_urls(0), listing_.files_hash, message));
     // The operator has given these files up, so their refusal is no longer an error.
-    const auto is_given_up = [&](const PendingFile& entry) {
-      return entry.reason() == PendingFile::MISSED && entry.is_acknowledged() &&
-             entry.file().url() == request_.input_urls(0) &&
-             entry.listing_hash() == listing_.files_hash;
-    };
-    if (!target_.is_named && std::ranges::any_of(partition_.pending_files(), is_given_up)) {
-      plan_.refusal = {};
+    if (find_given_up_entry() != nullptr) plan_.refusal = {};
+  }
+
+  // Returns the acknowledged entry of exactly the listed files, unless the command names them.
+  const PendingFile* find_given_up_entry() const {
+    if (target_.is_named) return nullptr;
+    for (const PendingFile& entry : partition_.pending_files()) {
+      if (entry.reason() == PendingFile::MISSED && entry.is_acknowledged() &&
+          entry.file().url() == request_.input_urls(0) &&
+          entry.listing_hash() == listing_.files_hash) {
+        return &entry;
+      }
     }
+    return nullptr;
+  }
+
+  // Whether the listed files were refused for the count that is still expected, and then given up.
+  bool is_count_given_up() const {
+    const PendingFile* const entry = find_given_up_entry();
+    if (entry == nullptr || !request_.has_expected_record_count()) return false;
+    const auto mismatch = dataset::find_count_mismatch(*entry);
+    return mismatch && mismatch->expected_record_count == request_.expected_record_count();
   }
 
   void plan_first_output() {
@@ -447,6 +462,8 @@ class PartitionPlanner {
     plan_.refusal = check_series_format(view_, request_);
     plan_.refusal.Update(check_recorded_inputs());
     if (!plan_.refusal.ok()) return add_missed_entry(get_message(plan_.refusal));
+    // Its entry remains, and another job would only repeat the refusal.
+    if (is_count_given_up()) return;
     plan_.refusal = listing_.input.refusal;
     if (plan_.refusal.ok() && !has_records && !request_.allow_empty() && !bad_files.empty()) {
       plan_.refusal = make_path_error(StatusCode::kInvalidArgument, bad_files[0].url(),

@@ -263,8 +263,7 @@ std::span<const SeriesMember> list_started_members(const proto::DatasetSnapshot&
     const proto::Partition& partition = *member.partition;
     return dataset::is_date_key(member.key) && !partition.precedes_start() &&
            (dataset::has_had_files(partition) || member.is_adopted ||
-            dataset::find_open_transaction(snapshot, partition.name()) != nullptr ||
-            std::ranges::count(snapshot.settings().first_nights(), partition.name()) > 0);
+            dataset::find_open_transaction(snapshot, partition.name()) != nullptr);
   });
   return {first == series.members.end() ? series.members.begin() : first, series.members.end()};
 }

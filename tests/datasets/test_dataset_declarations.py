@@ -1,11 +1,14 @@
 """What a command declares about a partition holds for the commands of all other partitions."""
 
+import re
+import shlex
+
 import pytest
 
 from support.datasets import make_scans
 from support.nightly import run_nightly
 from support.nights import DAYS, Nights
-from support.pending_files import list_pending_files
+from support.pending_files import get_steps, list_pending_files, run_printed_command, run_step
 
 DAY, NEXT_DAY, THIRD_DAY = DAYS[:3]
 COUNT = ("--expect-records", 1000)
@@ -151,3 +154,71 @@ def test_pending_entry_follows_a_declared_move(nights, is_acknowledged):
         moved.check_complete()
     else:
         moved.check_pending(f"{DAY}/a.dat")
+
+
+@pytest.mark.parametrize("record_count", [500, 1000, 1500])
+@pytest.mark.parametrize("resent_count", [500, 300])
+@pytest.mark.parametrize("has_new_file", [True, False])
+def test_steps_reach_the_count_of_a_night_with_a_resent_file(nights, record_count, resent_count,
+                                                             has_new_file):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    resent_records = nights.expected_files[f"{DAY}/a.dat"][:resent_count]
+    nights.deliver_file(f"{NEXT_DAY}/a.dat", resent_records)
+    if has_new_file:
+        nights.add_files(f"{NEXT_DAY}/b.dat")
+    result = nights.run_sync("--expect-records", record_count, expected_status=None)
+    assert (result.returncode in (0, 4)) == (has_new_file and record_count == 500)
+    for _ in range(3):
+        if step := get_steps(nights, NEXT_DAY).get("add"):
+            nights.cluster.run_command(*shlex.split(step["commands"][0])[1:],
+                                       *nights.get_cluster_options(), expected_status=None)
+    assert list_reasons(nights) == ([] if resent_count == 500 else ["overlapping"])
+    nights.check_expected_files()
+
+
+@pytest.mark.parametrize("paths", [["a.dat"], ["a.dat", "b.dat"], ["a.dat.gz"]])
+@pytest.mark.parametrize("ending", ["step", "count", "delivery"])
+def test_night_given_up_for_its_count_waits_for_a_change(nights, paths, ending):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    held_files = {path: nights.deliver_file(f"{NEXT_DAY}/{path}") for path in paths}
+    record_count = 500 * len(paths)
+    expected_count = record_count + 500 if ending == "delivery" else 400
+    nights.run_nightly(NEXT_DAY, "--expect-records", expected_count, expected_status=(1, 2))
+    run_step(nights, NEXT_DAY, "keep")
+    job_count = len(nights.list_jobs())
+    for _ in range(2):
+        nights.run_sync()
+    assert len(nights.list_jobs()) == job_count
+    warning = nights.check_expected_files()
+    assert "given up" in warning
+
+    nights.expected_files.update(held_files)
+    if ending == "step":
+        run_printed_command(nights, re.search(r"`(rangesort dataset sync .*?)`", warning)[1])
+    elif ending == "count":
+        nights.run_sync("--expect-records", record_count)
+    else:
+        nights.add_files(f"{NEXT_DAY}/late.dat")
+        nights.run_sync()
+    nights.check_complete()
+
+
+def test_given_up_date_without_files_is_a_gap_once_a_later_date_has_files(nights):
+    nights.sort_new_files(f"{DAY}/a.dat")
+    nights.run_nightly(NEXT_DAY, expected_status=2)
+    nights.run_read("--strict", expected_status=1)
+    nights.run_command("acknowledge", "--file", nights.get_file_url(NEXT_DAY))
+    assert nights.check_expected_files("--strict") == ""
+    assert "given up" in nights.check_expected_files("--partition", "2027-03-*")
+    nights.sort_new_files(f"{THIRD_DAY}/a.dat")
+    assert "given up" in nights.run_read("--strict", expected_status=1).stderr
+
+
+def test_first_night_without_files_opens_a_gap_once_they_arrive(nights):
+    nights.run_nightly(DAY, expected_status=2)
+    nights.sort_new_files(f"{THIRD_DAY}/a.dat", expected_status=(0, 4))
+    assert (NEXT_DAY, "missed") not in list_pending_files(nights)
+    nights.add_files(f"{DAY}/a.dat")
+    nights.run_nightly(THIRD_DAY, expected_status=4)
+    assert list_pending_files(nights) == [(NEXT_DAY, "missed")]
+    nights.check_expected_files()

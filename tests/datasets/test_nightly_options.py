@@ -196,7 +196,7 @@ def test_options_for_the_whole_input_do_not_apply_to_late_files(nights, line):
     nights.add_files(f"{DAY}/b.dat.gz", f"{DAY}/c.dat")
     nights.run_nightly(DAY)
     nights.add_files(f"{NEXT_DAY}/b.dat")
-    assert "record_count=1000" in nights.run_nightly(NEXT_DAY, expected_status=2).stderr
+    assert "record_count=1000" in nights.run_nightly(NEXT_DAY, expected_status=1).stderr
     sort_next_night(nights, "--expect-records", 1000)
 
 
