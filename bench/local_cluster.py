@@ -81,7 +81,9 @@ class LocalCluster(contextlib.ExitStack):
                     "submit", "--input", dataset.input_directory,
                     "--output", self._run.output_directory,
                     "--key", dataset.key, "--record-size", dataset.record_size, "--stable",
-                    *(["--ranges", range_count] if range_count else []))
+                    *(["--ranges", range_count] if range_count else []),
+                    *(["--duplicate-files", "keep"]
+                      if self._run.workload.distribution == "replayed-batch" else []))
                 wall_seconds = time.monotonic() - start_seconds
             finally:
                 self._job_ended.set()

@@ -217,7 +217,8 @@ Result<console::ExitStatus> run_generate(const CommandOptions& options) {
                     format_size(summary.size_bytes), summary.record_count, summary.file_count,
                     format_duration(get_seconds_since(start_unix_ms))));
     console::print_output_line(
-        fmt::format("sort it with: --key {} --record-size {}", summary.key, summary.record_size));
+        fmt::format("sort it with: --key {} --record-size {}{}", summary.key, summary.record_size,
+                    summary.has_overlapping_files ? " --duplicate-files keep" : ""));
   }
   return console::ExitStatus::kSuccess;
 }

@@ -179,7 +179,7 @@ ScanEvent make_duplicate_scan(const ScanModel& model, uint64_t index) {
   return model.make_scan(model.choose_below(distinct_count, Stream::kVariant, index) * kCopyCount);
 }
 
-// The replays are random samples of the batch, because equal files would be refused as duplicates.
+// The replays are random samples of the batch.
 ScanEvent make_replayed_scan(const ScanModel& model, uint64_t index) {
   const uint64_t batch_size = std::max<uint64_t>(model.get_record_count() / 100, 1);
   const bool is_replay = index >= 40 * batch_size && index < 70 * batch_size;
@@ -369,8 +369,10 @@ constexpr Distribution kDistributions[] = {
      "route=9:4:uint-be,account=28:8:uint-le,scan_time=20:8:int-be:desc"},
     {"failed-reads", "20% of the parcel ids are all spaces, zeros or NUL bytes",
      fill_with<write_failed_read>},
-    {"replayed-batch", "a batch of 1% of the scans is uploaded 30 more times",
-     kFillScans<make_replayed_scan>},
+    {.name = "replayed-batch",
+     .description = "a batch of 1% of the scans is uploaded 30 more times",
+     .fill_records = kFillScans<make_replayed_scan>,
+     .has_overlapping_files = true},
     {"reset-clock", "20% of the scan times are within an hour of 1970, half of them negative",
      kFillScans<make_reset_clock_scan>},
     {"giant-shipper", "one shipper has 85% of the parcels", kFillScans<make_giant_shipper_scan>},

@@ -50,6 +50,7 @@ struct Distribution {
   uint32_t record_size = kScanEventSize;    // The default.
   uint32_t min_record_size = kScanKeySize;  // Any size from this one to 64 KiB is valid.
   std::string_view key = "parcel_id=0:20,scan_time=20:8:int-be";  // The recommended one.
+  bool has_overlapping_files = false;
 };
 
 std::span<const Distribution> get_distributions();

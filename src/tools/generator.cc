@@ -313,7 +313,8 @@ Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
                          .record_count = record_count,
                          .size_bytes = record_count * record_size,
                          .record_size = record_size,
-                         .key = std::string(distribution->key)};
+                         .key = std::string(distribution->key),
+                         .has_overlapping_files = distribution->has_overlapping_files};
 }
 
 }  // namespace rangesort::tools

@@ -32,6 +32,7 @@ struct GenerateSummary {
   uint64_t size_bytes = 0;
   uint32_t record_size = 0;
   std::string key;  // The recommended key specification.
+  bool has_overlapping_files = false;
 };
 
 // Returns one GenerateTask for each file, largest first, without I/O, or kInvalidArgument.

@@ -46,6 +46,8 @@ def check_generated_distribution(cluster, distribution, *options):
     paths = [path for path in storage.list_files("input") if "/_" not in path]
     records = read_records(storage, paths, summary["record_size"])
     range_count = min(len(records) // MIN_BALANCED_RECORD_COUNT, 17)
+    if distribution == "replayed-batch":
+        options += ("--duplicate-files", "keep")
     job = Job(storage, records, key=summary["key"], options=("--ranges", range_count, *options))
     workers = cluster.start(3)
     cluster.run_job(job)
@@ -61,6 +63,15 @@ def test_generated_distribution_is_balanced(cluster, coordinator, distribution):
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)
 def test_compressed_output_is_balanced(cluster, distribution):
     check_generated_distribution(cluster, distribution, *ZSTD_OPTIONS)
+
+
+def test_generated_replays_are_sorted_with_the_printed_options(cluster):
+    input_url, output_url = map(cluster.storage.get_url, ("input", "output"))
+    result = cluster.run_command("generate", "--output", input_url, "--size", "30MB",
+                                 "--distribution", "replayed-batch")
+    cluster.run_command("sort", "--input", input_url, "--output", output_url, "--workers", 1,
+                        *result.stdout.decode().partition("sort it with:")[2].split())
+    cluster.run_command("verify", output_url)
 
 
 @pytest.mark.all_storages
