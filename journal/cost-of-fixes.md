@@ -112,9 +112,17 @@ These costs are counted from the code, unless they have a time. Each bug's file 
 | Map | A CSV record with a quote is hashed twice. |
 | Commit | Two more requests on S3. 21 s more on sshfs with a cache. |
 | State on S3 | One more PUT for each submission, change or cancellation. |
-| `dataset sync` | One more log entry for each night. 16 more bytes for each source beyond the 31 nearest partitions. A sync without work took 0.09 s instead of 0.04 s on a busy machine. |
+| `dataset sync` | One more log entry for each night. 16 more bytes for each source beyond the 31 nearest partitions. |
 | `rangesort-nightly` | A repeat reads its whole night, unless it has `--verify-bytes`. |
 | Readers on S3 | One HEAD request for a standalone output, and one GetBucketVersioning for a glob. |
 | `verify` | One listing of the input, and every source table of a dataset. For a deduplicated output, up to 1 GiB more is read in the client. |
 | Availability | The [parity of `start_host.sh`](minio-parity.md) tolerates fewer lost hosts. The changelog lists the new refusals. |
 | Formats | Wire protocol 6. Optional members in the manifest, the input list, the state log and the dataset log. Manifest version 3 for an output with a source column on S3. |
+
+Release 2.0 (85e130fe) and dd368f2a ran alternately, three times each after a warm-up, on an idle VM with 32 AMD EPYC cores. All files were in tmpfs, so no `fsync` is measured, and MinIO was on loopback. Every output passed `verify`.
+
+| Workload | 2.0 | dd368f2a | Ratio of medians |
+|---|---|---|---|
+| 20 GB of gzip files on MinIO, sorted into zstd, with one of 32 workers killed | 4.96, 4.69, 4.61 s | 4.82, 4.59, 4.52 s | 0.98, within the noise |
+| First `dataset sync` of 5,000 files of 10 KB in 4 partitions, 8 workers | 792, 686, 690 ms | 784, 739, 712 ms | 1.07, within the noise |
+| Its repeat, median and range of 9 | 41 (34 to 55) ms | 44 (38 to 55) ms | 1.07, within the noise |

@@ -37,5 +37,14 @@ def test_write_backlog_on_equally_slow_disks_degrades_no_holder():
 
 
 @mark_known_bug(672)
+def test_slow_disks_rerun_few_maps_of_streams():
+    result = subprocess.run([BINARY.parent / "tests/simulation/simulator", "--streams", "--seed",
+                             "63102887"], capture_output=True, text=True)
+    assert result.returncode == 0 or "I6: more than 1% of the maps reran" in result.stdout, result
+    with expect_bug():
+        assert result.returncode == 0, result.stdout
+
+
+@mark_known_bug(672)
 def test_backups_of_underestimated_streams_stay_within_the_budget():
     check_disabled_unit_test("scheduler", "UnderestimatedStreamsOnSlowWorkersStayWithinTheBudget")
