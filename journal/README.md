@@ -746,6 +746,8 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [836](bug-836-expired-token-gives-usage-status-after-commit.md) | Expired token gives usage status after commit | fixed |
 | [837](bug-837-broken-link-hides-night-from-sync.md) | Broken link hides night from sync | fixed |
 | [838](bug-838-merge-reports-repair-without-evidence-as-omitted.md) | Merge reports repair without evidence as omitted | open |
+| [839](bug-839-repeated-withdrawal-passes-strict-read.md) | Repeated withdrawal passes strict read | open |
+| [840](bug-840-acknowledgement-outlasts-correction-of-compressed-file.md) | Acknowledgement outlasts correction of compressed file | open |
 | [890](bug-890-outage-drops-exclusion-of-unreached-partition.md) | Outage drops exclusion of unreached partition | fixed |
 | [910](bug-910-feed-fails-after-rebuild-and-correction.md) | The change feed fails after a rebuild and a later correction | fixed |
 | [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
