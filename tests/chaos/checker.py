@@ -72,6 +72,12 @@ class IndexedHistory:
                    and earlier["start"] <= rollback["end"] <= later["end"]
                    for rollback in self.rollbacks)
 
+    def is_stopped_by_restore(self, report, status):
+        """Returns whether the job has failed for a cancellation that a restored backup may lack."""
+        return (status["error"] or {}).get("code") == "state_restored" and any(
+            command["command"] == "cancel" and status["job_id"] in command["arguments"]
+            and self.is_rolled_back(command, report) for command in self.events["command"])
+
     def find_first_reports(self, predicate):
         """Yields each job's first report whose status satisfies `predicate`."""
         for reports in self.reports_by_job.values():
@@ -262,7 +268,9 @@ def check_accepted_range_is_kept(history):
 
 def check_faults_only_delay(history):
     damaged_outputs = history.find_outputs("delete_input")
-    for _, status in history.find_first_reports(lambda job: job["state"] == "failed"):
+    for report, status in history.find_first_reports(lambda job: job["state"] == "failed"):
+        if history.is_stopped_by_restore(report, status):
+            continue
         is_due_to_change = (get_output(status) in history.changing_outputs
                             and status["error"]["code"] in ("input_changed", "input_malformed"))
         if get_output(status) not in damaged_outputs and not is_due_to_change:
@@ -277,7 +285,9 @@ def check_faults_only_delay(history):
 def check_failure_names_its_cause(history):
     for _, status in history.reports:
         error = status["error"] or {}
-        if status["state"] == "failed" and not all(map(error.get, ("code", "message", "path"))):
+        # No file causes the failure of a restored job.
+        names = ("code", "message", *(["path"] if error.get("code") != "state_restored" else []))
+        if status["state"] == "failed" and not all(map(error.get, names)):
             yield f"job_id={status['job_id']} failed with error={error}"
 
 

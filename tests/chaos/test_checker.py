@@ -66,6 +66,8 @@ INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
 READ_COMMAND = {"type": "read_command", "outputs": [OUTPUT], "exit_status": 0,
                 "digest": "first digest"}
 ROLLBACK = {"type": "fault", "kind": "state_rollback"}
+RESTORE_FAILURE = make_listing(make_status(
+    "failed", error={"code": "state_restored", "message": "it was cancelled", "path": None}))
 RESENDING_SUBMISSION = {**make_command(make_status("running"), scenario="send_input_again"),
                         "arguments": ["--detach"]}
 SECOND_JOB = make_command(make_status("succeeded", "b"))
@@ -159,6 +161,7 @@ VIOLATIONS = [
     (checker.check_accepted_range_is_kept, [ROLLBACK, RESENDING_SUBMISSION, RECOMPUTING]),
     (checker.check_accepted_range_is_kept, [RESENDING_SUBMISSION, RECOMPUTING, ROLLBACK]),
     (checker.check_faults_only_delay, [make_listing(make_status("failed", error=ERROR))]),
+    (checker.check_faults_only_delay, [ROLLBACK, RESTORE_FAILURE]),
     (checker.check_faults_only_delay, [make_command({"error": ERROR}, exit_status=2)]),
     (checker.check_failure_names_its_cause, [{**INPUT_FAILURE, "reply": make_status("failed")}]),
     (checker.check_exit_status, [{**INPUT_FAILURE, "exit_status": 0}]),
@@ -197,10 +200,12 @@ def test_every_check_has_a_violation():
     [INPUT_FAILURE, {**ROLLBACK, "start": 0}, SECOND_JOB],
     [RESENDING_SUBMISSION, ROLLBACK, RECOMPUTING],
     [RUNNING, INPUT_FAILURE, MAPPING],
+    [RUNNING, CANCELLATION, {**ROLLBACK, "start": 0}, RESTORE_FAILURE],
 ], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup",
         "change_that_may_follow_the_commit", "late_file", "changed_file", "removed_file",
         "renamed_file", "submission_lost_in_a_rollback", "unlogged_cuts",
-        "second_job_after_a_forgotten_one", "range_of_a_restored_job", "job_with_deleted_input"])
+        "second_job_after_a_forgotten_one", "range_of_a_restored_job", "job_with_deleted_input",
+        "cancellation_that_a_backup_lacks"])
 def test_valid_history_passes(events):
     assert find_failed_checks(*events) == set()
 
