@@ -18,6 +18,8 @@ The leader refused a worker that it was still awaiting, and the client resolved 
 
 The leader resolves the name. Unless the id of a connected worker is given, it holds the request until every awaited worker has arrived or is overdue. Retrying in the client was rejected: it cannot tell whether a second worker of that name is still awaited.
 
+That missed a worker whose arrival the previous leader had not yet logged, which the script hit once under load. So a leader also holds a request for an unknown name during its first `work_loss_timeout`.
+
 ## Cost
 
 After a restart, `drain` may wait about 6 s. A drain by name needs a coordinator of this release.

@@ -85,8 +85,8 @@ class Scheduler::Implementation {
     return {};
   }
 
-  // Returns the one connected worker with this id or name, or null while an awaited worker may have
-  // it. A replaced worker may have had the same name.
+  // Returns the one connected worker with this id or name, or null while a reconnecting one may
+  // have it. A replaced worker may have had the same name.
   Result<Worker*> resolve_worker(const std::string& id_or_name) {
     WorkerTable& workers = cluster.workers;
     Worker* match = workers.find_by_id(id_or_name);
@@ -101,6 +101,11 @@ class Scheduler::Implementation {
       if (worker.is_connected() && !id_or_name.empty() && worker.hello.name() == id_or_name) {
         ids.push_back(worker.get_id());
       }
+    }
+    // The previous leader may have ended before it had logged the worker's arrival.
+    if (match == nullptr && ids.empty() &&
+        context.get_now() < start_time + kPolicy.work_loss_timeout) {
+      return nullptr;
     }
     if (match != nullptr || ids.empty()) {
       return make_error(StatusCode::kNotFound, "worker_id={} is not connected", id_or_name);
@@ -218,6 +223,7 @@ class Scheduler::Implementation {
   Dispatcher dispatcher;
   std::map<RequestId, Waiter> waiters;
   std::map<RequestId, proto::ClientRequest> pending_drains;
+  const Instant start_time = context.get_now();
 };
 
 Scheduler::Scheduler(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)

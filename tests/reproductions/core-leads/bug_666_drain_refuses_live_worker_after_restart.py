@@ -1,10 +1,13 @@
 """`drain NAME --wait` exits with 2, for invalid usage, while a live worker reconnects.
 
 The command waits for a coordinator that restarts, and reaches it before the worker does, which
-is paused for 3 s. The control runs the command once the worker has reconnected.
+is paused for 3 s. The control runs the command once the worker has reconnected. With
+--unlogged-worker, the restarted coordinator's state lacks the worker.
 """
+# variant: --unlogged-worker
 
 import signal
+import sys
 import threading
 
 from common import IS_CONTROL, get_last_line
@@ -17,9 +20,13 @@ def check_drain(workspace):
     coordinator = workspace.start_coordinator()
     for attempt in range(ATTEMPT_COUNT):
         name = f"worker-{attempt}"
-        worker = workspace.start_worker(name)
-        workspace.wait_for_workers(1)
-        kill_process_tree(coordinator)
+        if "--unlogged-worker" in sys.argv:
+            kill_process_tree(coordinator)
+            worker = workspace.start_worker(name)
+        else:
+            worker = workspace.start_worker(name)
+            workspace.wait_for_workers(1)
+            kill_process_tree(coordinator)
         worker.send_signal(signal.SIGSTOP)
         coordinator = workspace.start_process("coordinator", "coordinator", "--state", "state",
                                               "--listen",
