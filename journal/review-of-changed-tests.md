@@ -46,3 +46,9 @@ Each of these entries has a section "Independent review". No proposal there was 
 | It holds, and no fix is left | 640, 788, 791, 795 |
 | It holds for its pair, but a part of the bug has a fix to try | 566, 577, 582, 583, 631, 785, 789, 790, 792, 793, 794, 796 |
 | A fix may need no such distinction, or has other evidence | 556, 578, 786, 801, 830 |
+
+## Later changes
+
+Another model read the tests that were changed for bugs 914, 956, 965 and 981, and for the overlapping files of `replayed-batch`. It found each as strict as before, or stricter.
+
+The chaos checker took every `state_restored` for a violation, and so failed when a random rollback had lost a confirmed cancellation and a worker revealed it. It now accepts that code only after such a cancellation. The reviewer found two gaps in the first version, which are closed and have tests: a refused `cancel` counted too, and the accepted failure hid later ones of the same job.

@@ -25,6 +25,10 @@ def get_output(status):
     return "/".join(status["output"].split("/")[-2:])
 
 
+def has_restore_error(status):
+    return (status["error"] or {}).get("code") == "state_restored"
+
+
 def is_later(event, other):
     return event["start"] > other["end"]
 
@@ -73,10 +77,11 @@ class IndexedHistory:
                    for rollback in self.rollbacks)
 
     def is_stopped_by_restore(self, report, status):
-        """Returns whether the job has failed for a cancellation that a restored backup may lack."""
-        return (status["error"] or {}).get("code") == "state_restored" and any(
+        """Returns whether the job has had a cancellation that a restored backup may lack."""
+        return any(
             command["command"] == "cancel" and status["job_id"] in command["arguments"]
-            and self.is_rolled_back(command, report) for command in self.events["command"])
+            and command["exit_status"] in (0, 3) and self.is_rolled_back(command, report)
+            for command in self.events["command"])
 
     def find_first_reports(self, predicate):
         """Yields each job's first report whose status satisfies `predicate`."""
@@ -268,9 +273,11 @@ def check_accepted_range_is_kept(history):
 
 def check_faults_only_delay(history):
     damaged_outputs = history.find_outputs("delete_input")
-    for report, status in history.find_first_reports(lambda job: job["state"] == "failed"):
-        if history.is_stopped_by_restore(report, status):
-            continue
+    for report, status in history.find_first_reports(has_restore_error):
+        if not history.is_stopped_by_restore(report, status):
+            yield f"job_id={status['job_id']} failed with error={status['error']}"
+    for _, status in history.find_first_reports(
+            lambda job: job["state"] == "failed" and not has_restore_error(job)):
         is_due_to_change = (get_output(status) in history.changing_outputs
                             and status["error"]["code"] in ("input_changed", "input_malformed"))
         if get_output(status) not in damaged_outputs and not is_due_to_change:
@@ -286,7 +293,7 @@ def check_failure_names_its_cause(history):
     for _, status in history.reports:
         error = status["error"] or {}
         # No file causes the failure of a restored job.
-        names = ("code", "message", *(["path"] if error.get("code") != "state_restored" else []))
+        names = ("code", "message", *([] if has_restore_error(status) else ["path"]))
         if status["state"] == "failed" and not all(map(error.get, names)):
             yield f"job_id={status['job_id']} failed with error={error}"
 

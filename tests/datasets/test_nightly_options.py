@@ -197,6 +197,7 @@ def test_options_for_the_whole_input_do_not_apply_to_late_files(nights, line):
     nights.run_nightly(DAY)
     nights.add_files(f"{NEXT_DAY}/b.dat")
     assert "record_count=1000" in nights.run_nightly(NEXT_DAY, expected_status=1).stderr
+    assert NEXT_DAY not in nights.list_outputs()
     sort_next_night(nights, "--expect-records", 1000)
 
 
