@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Compares builds on a cluster with a distributed MinIO store, beside the floor of its transfers.
 
-Start it as root on every host, with the same options but for --host-index, and with minio and
-cluster_floor on PATH. Host 0 prints the results. The store, the datasets and the floor's rates
-stay in --directory for the next invocation.
+Start it as root on every host, with the same options but for --host-index, and with minio,
+cluster_floor and scans_to_csv on PATH. Host 0 prints the results. The store, the datasets and the
+floor's rates stay in --directory for the next invocation.
 
 A job that fails, ends before its fault or has a wrong output is reported and left out, and the
 exit status of host 0 is then 1.
@@ -34,6 +34,7 @@ from cluster.job import measure_job
 from cluster.report import compute_figures, format_values, print_job
 from cluster.services import TEMPORARY_PREFIX, Services
 from cluster.store import Store, compute_floor_seconds, compute_transfer_seconds
+from cluster.timed_commands import list_timed_commands
 from figures import Figures, print_table
 from machine import run_command
 from time_profile import Counters
@@ -66,7 +67,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--build", type=parse_build, action="append", required=True,
         metavar="'NAME=BINARY [SUBMIT_OPTION]...'",
         help="repeat to alternate builds; the last one generates the datasets")
-    add("--case", choices=CASES, action="append", help="may be repeated; default raw")
+    add("--case", choices=CASES, action="append",
+        help="may be repeated; default raw. second-night and csv time a `dataset sync`, and then, "
+             "without the faults, the export of that night with one file withdrawn")
     add("--size", type=parse_size, required=True, help="of the records")
     add("--seed", type=int, default=1)
     add("--rounds", type=int, default=3, help="0 only prepares the store, datasets and floor")
@@ -139,6 +142,8 @@ class Benchmark:
         self._print_step("the store is ready")
         self._datasets = Datasets(options, self._group, self._store)
         self._datasets.create_missing(list(options.case.values()), self._print_step)
+        for case in options.case.values():
+            self._datasets.create_earlier_night(case)
         self._rates = self._store.get_floor_rates(options.refresh_floor, options.floor_seconds)
         self._print_step(f"MB/s per host: {format_values(self._rates)}")
 
@@ -176,17 +181,14 @@ class Benchmark:
         has_standby = any(fault.action == "lose-leader" for fault in faults)
         with Services(self._options, case, self._group, self._store, build.binary,
                       f"{case_name} {name} {round_index}", has_standby) as services:
-            job, usage = measure_job(
-                self._options, self._group, self._store, services,
-                ["--input", dataset["url"], "--key", dataset["key"], "--stable",
-                 "--expect-records", dataset["record_count"],
-                 "--record-size", dataset["record_size"], "--timeout", self._options.timeout,
-                 # 1.0 does not know the option.
-                 *([] if case.output_compression == "none"
-                   else ["--compression", case.output_compression]),
-                 *build.submit_options], faults, is_prepared)
-        if self._group.index == 0:
-            self._record_job(case_name, name, job, usage)
+            for command in list_timed_commands(case, dataset, services, self._options.timeout,
+                                               build.submit_options):
+                is_export = command.name == "dataset export"
+                job, usage = measure_job(self._options, self._group, self._store, services,
+                                         command, [] if is_export else faults, is_prepared)
+                if self._group.index == 0:
+                    self._record_job(case_name, f"{build.name} export" if is_export else name, job,
+                                     usage)
 
     def _record_job(self, case_name: str, name: str, job: dict[str, Any],
                     usage: dict[str, list[Counters]]) -> None:

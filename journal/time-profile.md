@@ -230,3 +230,11 @@ This fourth cluster had GET 116, exchange 131 and PUT 85 MB/s, but was much slow
 So most of the difference from 45 s is the cluster's. Two pairs with this spread cannot exclude a change of 10% in either direction. The cluster was given back after them.
 
 The lost host cost about 28 s more than a killed worker, against 65 s before. These are single runs on different clusters. One PUT of the state log waited 26 s, and 46 read-backs waited 10 s for their backups. Both fit MinIO's own timeouts.
+
+## The second night, the export and the faults
+
+Questions for a cluster of 128 hosts. Release 2.0's times for a sync, an export, a lost host, a takeover and a mass loss
+come from single runs without a trace. Which requests of the coordinator are on the critical path in each, and how long
+does each take on a loaded store of eight erasure sets? Where do the export's 33 s before its reduces go? A latency proxy
+counts round trips, but has neither those latencies nor a store that loses one server in 128. The costs in question grow
+with the 2,004 ranges and 1,000 workers, so 16 hosts do not show them.

@@ -1,2 +1,3 @@
 add_executable(cluster_floor cluster_floor.cc)
 target_link_libraries(cluster_floor PRIVATE rangesort_storage)
+add_executable(scans_to_csv scans_to_csv.cc)

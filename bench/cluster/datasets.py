@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -14,10 +15,20 @@ from cluster.host_group import HostGroup
 from cluster.services import Services
 from cluster.store import Store
 from dataset import compress_files
-from machine import run_command
+from machine import list_files, run_command
 
 DATASET_PREFIX = "dataset"
+EARLIER_NIGHT, NIGHT = "2027-03-01", "2027-03-02"
+EARLIER_NIGHT_SIZE_DIVISOR = 20
+CSV_KEY = "parcel_id,scan_time:int"
 Dataset = dict[str, Any]
+
+
+def replace_with_csv(directory: Path) -> None:
+    for path in list_files(directory):
+        with open(path, "rb") as records, open(path.with_suffix(".csv"), "wb") as text:
+            subprocess.run(["scans_to_csv"], stdin=records, stdout=text, check=True)
+        path.unlink()
 
 
 class Datasets:
@@ -52,6 +63,16 @@ class Datasets:
                 print_step(f"dataset={name} is ready: "
                            f"file_count={self._catalog[name]['file_count']}")
 
+    def create_earlier_night(self, case: Case) -> None:
+        dataset = self.get_dataset(case)
+        if case.has_earlier_night and not dataset.get("has_earlier_night"):
+            self._generate_on_workers([
+                "--size", self._options.size // EARLIER_NIGHT_SIZE_DIVISOR,
+                "--seed", self._options.seed + 1, "--distribution", case.distribution,
+                "--output", f"{dataset['url']}/{EARLIER_NIGHT}", "--compression", "zstd"])
+            dataset["has_earlier_night"] = True
+            self._save_catalog()
+
     def compare_with_first_job(self, case: Case, job: dict[str, Any]) -> None:
         """The first job fixes the runs' size in the floor, and the first verified job the checksum.
 
@@ -61,16 +82,18 @@ class Datasets:
         dataset.setdefault("shuffle_bytes", job["status"]["shuffle_bytes"])
         if "verification" in job:
             checksum = job["verification"]["checksum"]
-            checksums = {other.get("checksum", checksum) for other in self._catalog.values()
+            member = "export_checksum" if job["command"] == "dataset export" else "checksum"
+            checksums = {other.get(member, checksum) for other in self._catalog.values()
                          if other["records_name"] == dataset["records_name"]}
             if other_checksums := checksums - {checksum}:
                 job["error"] = f"checksum={checksum} differs from {other_checksums}"
             else:
-                dataset["checksum"] = checksum
+                dataset[member] = checksum
         self._save_catalog()
 
     def _get_records_name(self, case: Case) -> str:
-        return f"{case.distribution}-{self._options.size}-{self._options.seed}"
+        return f"{case.distribution}-{self._options.size}-{self._options.seed}" + (
+            "-csv" if case.is_csv else "")
 
     def _get_name(self, case: Case) -> str:
         return f"{self._get_records_name(case)}-{case.input_compression}"
@@ -84,14 +107,15 @@ class Datasets:
         arguments = ["--size", self._options.size, "--seed", self._options.seed,
                      "--distribution", case.distribution]
         if case.input_compression in ("gzip", "zstd"):
-            summary = self._upload_compressed_shard(url, arguments, case.input_compression)
+            summary = self._upload_compressed_shard(f"{url}/{NIGHT}", arguments, case)
         else:
             summary = self._generate_on_workers([
-                *arguments, "--output", url,
+                *arguments, "--output", f"{url}/{NIGHT}",
                 "--compression", "zstd" if case.input_compression == "seekable" else "none"])
         summaries = [summary for summary in self._group.gather_values(summary) if summary]
         return {"url": url, "records_name": self._get_records_name(case),
-                **{member: summaries[0][member] for member in ("key", "record_size")},
+                "key": CSV_KEY if case.is_csv else summaries[0]["key"],
+                "record_size": summaries[0]["record_size"],
                 **{member: sum(summary[member] for summary in summaries)
                    for member in ("file_count", "record_count")}}
 
@@ -106,12 +130,14 @@ class Datasets:
             self._group.wait_for_all()
         return summary
 
-    def _upload_compressed_shard(self, url: str, arguments: list[object], program: str) -> Any:
+    def _upload_compressed_shard(self, url: str, arguments: list[object], case: Case) -> Any:
         with tempfile.TemporaryDirectory(dir=self._options.directory) as root:
             raw_directory, directory = Path(root, "raw"), Path(root, "compressed")
             summary = json.loads(run_command([
                 self._binary, "generate", "--json", *arguments, "--output", raw_directory,
                 "--shard", f"{self._group.index}/{len(self._group.hosts)}"]))
-            for path in compress_files(program, raw_directory, directory):
+            if case.is_csv:
+                replace_with_csv(raw_directory)
+            for path in compress_files(case.input_compression, raw_directory, directory):
                 self._store.upload_file(path, f"{url}/{path.relative_to(directory)}")
         return summary

@@ -14,6 +14,7 @@ from cluster.faults import Fault, FaultInjector, select_host_faults
 from cluster.host_group import HostGroup
 from cluster.services import Services
 from cluster.store import Store
+from cluster.timed_commands import TimedCommand
 from cluster.usage import UsageRecorder, call_periodically, measure_core_speed
 from local_cluster import PHASES
 from time_profile import Counters
@@ -51,13 +52,21 @@ def prepare_job(services: Services, arguments: list[object], hours: range,
         job.setdefault("preparation_seconds", []).append(time.monotonic() - start_seconds)
 
 
-def submit_job(services: Services, arguments: list[object], job: dict[str, Any]) -> None:
+def run_setup_commands(services: Services, command: TimedCommand, job: dict[str, Any]) -> None:
+    try:
+        for name, arguments in command.setup_commands:
+            services.call_client(name, *arguments)
+    except RuntimeError as error:
+        job["error"] = str(error)
+
+
+def submit_job(services: Services, command: TimedCommand, job: dict[str, Any]) -> None:
     """Adds the job's figures to `job`, or its `error`."""
     observer = CoordinatorObserver(services)
     job["start_unix_seconds"], start_seconds = time.time(), time.monotonic()
     with call_periodically(observer.time_status_request, STATUS_INTERVAL_SECONDS):
         try:
-            status = services.call_client("submit", *arguments)
+            status = command.get_job_status(services.call_client(command.name, *command.arguments))
         except RuntimeError as error:
             job["error"] = str(error)
             return
@@ -71,25 +80,23 @@ def submit_job(services: Services, arguments: list[object], job: dict[str, Any])
                event_counts=collections.Counter(event["type"] for event in events))
 
 
-def verify_output(services: Services, output_url: str, job: dict[str, Any]) -> None:
+def verify_output(services: Services, command: TimedCommand, job: dict[str, Any]) -> None:
     start_seconds = time.monotonic()
     try:
-        job["verification"] = services.call_client("verify", output_url)
+        job["verification"] = services.call_client("verify", *command.verify_arguments)
     except RuntimeError as error:
         job["error"] = str(error)
     job["verify_seconds"] = time.monotonic() - start_seconds
 
 
 def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, services: Services,
-                submit_arguments: list[object], faults: list[Fault],
+                command: TimedCommand, faults: list[Fault],
                 is_prepared: bool) -> tuple[dict[str, Any], dict[str, list[Counters]]]:
     """Returns the job's figures, which only host 0 has, and each phase's counters by host.
 
     A fault at progress 0 of a prepared job starts after half of the preparations.
     """
-    output_url = f"{services.temporary_url}/output"
-    arguments = [*submit_arguments, "--output", output_url]
-    job: dict[str, Any] = {}
+    job: dict[str, Any] = {"command": command.name}
     hour_count = HOURS_PER_DAY if is_prepared else 0
     fault_hour = hour_count // 2 if any(fault.progress == 0 for fault in faults) else hour_count
     with contextlib.ExitStack() as stack:
@@ -97,19 +104,20 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
             stack.enter_context(call_periodically(
                 lambda: services.cgroups.shrink_page_cache(options.page_cache)))
         if group.index == 0:
-            prepare_job(services, arguments, range(fault_hour), job)
+            run_setup_commands(services, command, job)
+            prepare_job(services, command.arguments, range(fault_hour), job)
         group.wait_for_all()
         injectors = [stack.enter_context(FaultInjector(fault, services))
                      for fault in select_host_faults(faults, len(group.hosts) - 1 - group.index)]
         if group.index == 0:
-            prepare_job(services, arguments, range(fault_hour, hour_count), job)
+            prepare_job(services, command.arguments, range(fault_hour, hour_count), job)
         group.wait_for_all()
         recorder = UsageRecorder(services.cgroups, store.process_id, options.directory,
                                  group.local_ip_address)
         stack.enter_context(call_periodically(recorder.add_sample))
         if group.index == 0 and "error" not in job:
             print("submitting the timed job", flush=True)
-            submit_job(services, arguments, job)
+            submit_job(services, command, job)
         phases = group.share_first_value(job.get("phases", {}))
     recorder.add_sample()
     hosts = group.gather_values({phase: recorder.compute_increase(*interval)
@@ -131,6 +139,6 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
     elif fault_times and "start_unix_seconds" in job:
         job["fault_seconds"] = min(fault_times) - job["start_unix_seconds"]
     if group.index == 0 and "error" not in job and not options.skip_verify:
-        verify_output(services, output_url, job)
+        verify_output(services, command, job)
     group.wait_for_all()
     return job, {phase: [host[phase] for host in hosts] for phase in phases}

@@ -48,7 +48,7 @@ class Services(contextlib.ExitStack):
         # MinIO caches listings, so a deleted prefix is not used again.
         self.temporary_url = store.get_url(
             f"{TEMPORARY_PREFIX}/{group.share_first_value(time.time_ns())}")
-        self.supervisor_id = self.coordinator_id = 0
+        self.supervisor_id = self.coordinator_id = self.worker_count = 0
 
     def __enter__(self) -> "Services":
         self._store.delete_prefix(TEMPORARY_PREFIX)
@@ -60,8 +60,8 @@ class Services(contextlib.ExitStack):
     def call_client(self, command: str, *arguments: object) -> Any:
         """Returns the command's JSON object. Raises RuntimeError unless it succeeds."""
         result = subprocess.run(
-            [self._binary, command, "--json", "--coordinator", self._address, *map(str, arguments)],
-            capture_output=True, text=True)
+            [self._binary, *command.split(), "--json", "--coordinator", self._address,
+             *map(str, arguments)], capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"{command} exited with status {result.returncode}: "
                                f"{result.stdout[:600]}\n{result.stderr[-900:]}")
@@ -95,9 +95,9 @@ class Services(contextlib.ExitStack):
                  "--first-worker-port", COORDINATOR_PORT + 1],
                 self._log_directory / "supervisor.log", stdout=subprocess.DEVNULL,
                 preexec_fn=self.cgroups.add_current_process)).pid
-        worker_count = case.workers * sum(self._group.gather_values(self.has_workers))
+        self.worker_count = case.workers * sum(self._group.gather_values(self.has_workers))
         if self._group.index == 0:
-            self._wait_for_workers(worker_count)
+            self._wait_for_workers(self.worker_count)
         self._group.wait_for_all()
 
     def _wait_for_workers(self, expected_count: int) -> None:
