@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <initializer_list>
 
 #include "base/status.h"
 
@@ -16,5 +17,12 @@ inline constexpr size_t kStorageConcurrency = 16;
 Status run_in_parallel(
     size_t item_count, size_t thread_count,
     const std::function<Status(size_t item_index, size_t thread_index)>& run_item);
+
+// Runs independent steps as the items of run_in_parallel. Short of threads they run in this order,
+// so none may wait for a later one.
+inline Status run_concurrently(std::initializer_list<std::function<Status()>> steps) {
+  return run_in_parallel(steps.size(), steps.size(),
+                         [&](size_t index, size_t) { return steps.begin()[index](); });
+}
 
 }  // namespace rangesort

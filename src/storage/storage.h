@@ -36,8 +36,9 @@ struct KeyQuery {
   std::string url_prefix;
   // If false, the keys with a slash after the prefix are reported once, up to and with that slash.
   bool is_recursive = true;
-  uint32_t page_size = 0;    // 0: the store's default.
-  bool is_optional = false;  // The caller can do without it, so an HTML page is no outage.
+  uint32_t page_size = 0;       // 0: the store's default.
+  bool is_optional = false;     // The caller can do without it, so an HTML page is no outage.
+  std::string start_after_url;  // If not empty, S3 omits the keys up to this one, or may ignore it.
 };
 
 class Storage {
