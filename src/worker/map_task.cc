@@ -71,7 +71,7 @@ class SplitMapper {
             end_fraction),
         sort_options_{state.run_set,
                       state.resources.scratch,
-                      task_.needs_compression(),
+                      task_.scratch_load(),
                       writer_.get_file_options().on_written,
                       writer_.get_file_options().set_activity,
                       task_.min_key(),

@@ -119,7 +119,7 @@ RowBatchWriter::RowBatchWriter(ScratchSpace& scratch, TaskContext& context, Rang
       checker_(checker),
       writer_(writer),
       deduplicator_(deduplicator),
-      chunk_options_{scratch, /*is_shuffle_local=*/true, /*needs_compression=*/false,
+      chunk_options_{scratch, /*is_shuffle_local=*/true, /*scratch_load=*/0,
                      std::bind_front(&TaskContext::add_progress, &context),
                      std::bind_front(&TaskContext::set_activity, &context)} {}
 

@@ -60,7 +60,7 @@ class RowPipeline {
   Status map_lines() {
     RankedRuns ranks{kSealHash};
     const AlignedBuffer memory = AlignedBuffer::allocate(options_.slot_bytes).value();
-    const SortedFileOptions file_options = {*scratch_, false, false,
+    const SortedFileOptions file_options = {*scratch_, false, 0,
                                             [&](uint64_t size_bytes) {
                                               sorted_bytes_ += size_bytes;
                                               return Status();

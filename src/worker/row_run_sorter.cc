@@ -36,6 +36,7 @@ Status RowRunSorter::add_row(const sort::RowContent& content) {
   }
   sort::Row::write(content, load_memory_.subspan(load_bytes_));
   load_bytes_ += row_bytes;
+  record_bytes_ += content.record.size();
   ++load_row_count_;
   return {};
 }
@@ -54,8 +55,16 @@ void RowRunSorter::start_sort() {
                                  load_memory_.subspan(round_up(load_bytes_, kWorkspaceAlignment)));
 }
 
+// With their headers and keys, rows can be many times as large as their text.
+void RowRunSorter::update_scratch_load() {
+  options_.scratch_load = text_scratch_load_ *
+                          static_cast<float>(chunks_.get_row_bytes() + load_bytes_) /
+                          static_cast<float>(std::max<uint64_t>(record_bytes_, 1));
+}
+
 Status RowRunSorter::spill_load() {
   if (load_row_count_ == 0) return {};
+  update_scratch_load();
   start_sort();
   load_row_count_ = 0;
   return chunks_.add_chunk(*std::exchange(sorted_load_, {}), std::exchange(load_bytes_, 0),
@@ -64,6 +73,7 @@ Status RowRunSorter::spill_load() {
 
 Result<SortedFile> RowRunSorter::write_run(const run::RunPlan& plan,
                                            const run::RunSummary& expected) {
+  update_scratch_load();
   run::RunSummary summary = expected;
   summary.row_bytes = chunks_.get_row_bytes() + load_bytes_;
   std::unique_ptr<sort::RowSource> source;

@@ -17,7 +17,8 @@ namespace rangesort::worker {
 // other than kInvalidArgument have a failure cause.
 class RowRunSorter final : public RunBuilder {
  public:
-  // `options` and `memory`, which is page-aligned, must outlive the sorter.
+  // `memory`, which is page-aligned, must outlive the sorter. `options` has the scratch_load of the
+  // text itself.
   RowRunSorter(const SortedFileOptions& options, std::span<std::byte> memory);
 
   // Copies the next row. Returns kInvalidArgument if it exceeds sort::get_max_row_bytes.
@@ -31,11 +32,14 @@ class RowRunSorter final : public RunBuilder {
 
  private:
   Status spill_load();
+  void update_scratch_load();
 
-  const SortedFileOptions& options_;
+  SortedFileOptions options_;
+  const float text_scratch_load_ = options_.scratch_load;
   const uint64_t max_row_bytes_;
   const std::span<std::byte> staging_;
   const std::span<std::byte> load_memory_;  // The rows, and then the workspace for their sort.
+  uint64_t record_bytes_ = 0;               // Of all rows.
   size_t load_bytes_ = 0;
   size_t load_row_count_ = 0;
   std::unique_ptr<sort::RowSource> sorted_load_;

@@ -23,9 +23,9 @@ uint32_t RunSorter::count_passes(uint64_t memory_bytes, uint32_t record_size,
 }
 
 RunSorter::RunSorter(const Options& options, std::span<std::byte> memory)
-    : options_{options.scratch,           options.run_set.is_shuffle_local(),
-               options.needs_compression, options.on_written,
-               options.set_activity,      options.run_directory_url},
+    : options_{options.scratch,      options.run_set.is_shuffle_local(),
+               options.scratch_load, options.on_written,
+               options.set_activity, options.run_directory_url},
       record_size_(options.run_set.get_format().get_unit_size()),
       memory_(memory),
       staging_(memory.first(get_staging_bytes(memory.size()))),

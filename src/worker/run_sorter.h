@@ -23,7 +23,7 @@ class RunSorter final : public RunBuilder {
   struct Options {
     const ActiveRunSet& run_set;
     ScratchSpace& scratch;
-    bool needs_compression;  // As in MapTask.
+    float scratch_load;  // As in MapTask.
     // Gets the number of records after each part of each pass. Its error ends the pass.
     std::function<Status(uint64_t record_count)> on_written;
     std::function<void(Activity)> set_activity;

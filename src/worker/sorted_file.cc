@@ -11,6 +11,9 @@
 namespace rangesort::worker {
 namespace {
 
+// Scratch must also have space for reruns and for uneven placement.
+constexpr float kMaxUncompressedScratchLoad = 0.5;
+
 // Accounts for the time and the progress of the source of a file that is being written.
 class MonitoredRecordSource final : public sort::RecordSource {
  public:
@@ -87,8 +90,8 @@ Result<SortedFile> write_file(const SortedFileOptions& options, const run::RunPl
       !options.run_directory_url.empty() && !summary.annotation.empty() &&
       (scratch.get_free_bytes() < 2 * max_bytes || !scratch.try_reserve_bytes(file, max_bytes));
   // If scratch is scarce, only what is written is reserved.
-  const bool is_scarce =
-      needs_object || options.needs_compression || !scratch.try_reserve_bytes(file, max_bytes);
+  const bool is_scarce = needs_object || options.scratch_load > kMaxUncompressedScratchLoad ||
+                         !scratch.try_reserve_bytes(file, max_bytes);
   // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
   const bool is_cached = scratch.get_used_bytes() <= estimate_cache_share_bytes() / 2;
   const double local_byte_cost =

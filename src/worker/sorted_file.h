@@ -26,8 +26,10 @@ struct SortedFile {
 
 struct SortedFileOptions {
   ScratchSpace& scratch;
-  bool is_shuffle_local;   // As in ActiveRunSet.
-  bool needs_compression;  // As in MapTask.
+  bool is_shuffle_local;  // As in ActiveRunSet.
+  // The share of the job's scratch that all its runs would take uncompressed, if they resembled
+  // this one. For records of fixed width, it is MapTask.scratch_load.
+  float scratch_load;
   // Gets the number of units after each part of each file. Its error ends the write.
   std::function<Status(uint64_t unit_count)> on_written;
   std::function<void(Activity)> set_activity;

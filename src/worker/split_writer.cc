@@ -40,7 +40,7 @@ SplitWriter::SplitWriter(MapState& state, std::span<std::byte> memory, proto::Ma
       progress_(context_, task_.writes_no_runs() ? 0 : pass_count, end_fraction),
       file_options_{state.resources.scratch,
                     state.run_set.is_shuffle_local(),
-                    task_.needs_compression(),
+                    task_.scratch_load(),
                     std::bind_front(&MapProgress::add_written_records, &progress_),
                     std::bind_front(&SplitWriter::set_sorter_activity, this),
                     task_.run_directory_url()} {

@@ -8,10 +8,6 @@
 namespace rangesort::scheduler {
 namespace {
 
-// Below this multiple of the input, scratch must also have space for reruns and for uneven
-// placement, so maps compress even where that costs time.
-constexpr uint64_t kScratchHeadroomFactor = 2;
-
 constexpr uint32_t kTypicalLineBytes = 100;
 
 }  // namespace
@@ -58,9 +54,10 @@ uint64_t compute_map_hash(const proto::JobRequest& request, uint64_t split_id,
   return hash.add_values({version_hash}).get_hash();
 }
 
-bool needs_run_compression(const Context& context, const Cluster& cluster,
+float compute_scratch_load(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job) {
-  return sum_scratch_bytes(context, cluster, job) < kScratchHeadroomFactor * job.input_bytes();
+  return static_cast<float>(job.input_bytes()) /
+         static_cast<float>(sum_scratch_bytes(context, cluster, job) + 1);
 }
 
 }  // namespace rangesort::scheduler

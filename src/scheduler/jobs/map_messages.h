@@ -16,7 +16,8 @@ proto::MapTask create_map_task(const proto::JobRecord& job, const proto::Split& 
 // Identifies a map across executions and epochs.
 uint64_t compute_map_hash(const proto::JobRequest& request, uint64_t split_id,
                           uint64_t version_hash);
-bool needs_run_compression(const Context& context, const Cluster& cluster,
+// Returns MapTask.scratch_load.
+float compute_scratch_load(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job);
 
 }  // namespace rangesort::scheduler

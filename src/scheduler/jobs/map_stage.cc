@@ -141,7 +141,7 @@ void MapStage::fill_task(proto::Task& task) const {
     map.set_largest_split_factor(static_cast<float>(catalog_.get_entry(0).size_bytes) /
                                  static_cast<float>(std::max<uint64_t>(entry.size_bytes, 1)));
   }
-  map.set_needs_compression(needs_compression_);
+  map.set_scratch_load(scratch_load_);
   map.set_checks_input_if_full(checks_input_if_full(index));
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
   const auto skip_if_stored = [&](RunName name) {
@@ -251,7 +251,7 @@ void MapStage::record_insufficient_scratch(WorkerIndex index) {
 }
 
 void MapStage::update_compression() {
-  needs_compression_ = needs_run_compression(job_.context, job_.cluster, job_.job);
+  scratch_load_ = compute_scratch_load(job_.context, job_.cluster, job_.job);
 }
 
 void MapStage::handle_tick() {

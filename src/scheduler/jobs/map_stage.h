@@ -153,7 +153,7 @@ class MapStage final : public Stage {
   std::set<WorkerIndex>
       failed_disk_indexes_;     // The workers whose last map had an error of scratch.
   Instant scratch_retry_time_;  // Set while a map fits nowhere.
-  bool needs_compression_ = false;
+  float scratch_load_ = 0;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::set<WorkerIndex> split_request_indexes_;            // The workers whose reply to one is due.
   std::map<WorkerIndex, Instant> incomplete_inventories_;  // With the time of their arrival.

@@ -146,7 +146,7 @@ void RunRelocation::create_tasks(const proto::JobRecord& job) {
   }
   run_names_by_worker_.clear();
   const proto::PinnedInputs inputs(job);
-  const bool needs_compression = needs_run_compression(context_, cluster_, job);
+  const float scratch_load = compute_scratch_load(context_, cluster_, job);
   for (const proto::Split& split : job.splits()) {
     const auto result = job.mapped_splits().find(split.id());
     if (result == job.mapped_splits().end()) continue;
@@ -154,7 +154,7 @@ void RunRelocation::create_tasks(const proto::JobRecord& job) {
     map.set_version_hash(partition::compute_version_hash(split, map.extents()));
     map.set_ignores_versions(proto::is_sealed(job));
     if (!map.ignores_versions() && map.version_hash() != result->second.version_hash()) continue;
-    map.set_needs_compression(needs_compression);
+    map.set_scratch_load(scratch_load);
     for (const proto::RunSummary& run : result->second.runs()) {
       if (!missing_names.contains(run.name())) map.add_skipped_run_names(run.name());
     }
