@@ -79,9 +79,10 @@ Status delete_run_directory(const std::string& url) {
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
   const Result<std::vector<FileInfo>> files = storage->list_files(url);
   if (!files.ok()) return ignore_not_found(files.status());
-  return run_in_parallel(files->size(), kStorageConcurrency, [&](size_t index, size_t) {
-    return storage->delete_file((*files)[index].url);
-  });
+  std::vector<std::string> urls;
+  urls.reserve(files->size());
+  for (const FileInfo& file : *files) urls.push_back(file.url);
+  return storage->delete_files(urls);
 }
 
 }  // namespace rangesort::storage

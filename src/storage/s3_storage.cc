@@ -14,6 +14,7 @@
 #include "base/resource_limits.h"
 #include "storage/hidden_object.h"
 #include "storage/s3_creation.h"
+#include "storage/s3_deletion.h"
 #include "storage/s3_probe.h"
 #include "storage/s3_put.h"
 #include "storage/s3_upload.h"
@@ -436,6 +437,12 @@ Status S3Storage::delete_file(const std::string& url) {
   RS_CHECK(!get_s3_key(url).empty());
   return ignore_not_found(
       client_->send_request({.http = {.method = "DELETE"}, .url = url}).status());
+}
+
+// A few single deletions take one round trip too, and every store has them.
+Status S3Storage::delete_files(const std::vector<std::string>& urls) {
+  return Storage::delete_files(urls.size() > kStorageConcurrency ? delete_in_batches(*client_, urls)
+                                                                 : urls);
 }
 
 Status S3Storage::delete_staged_files(const std::vector<std::string>& urls) {

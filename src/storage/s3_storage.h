@@ -32,6 +32,7 @@ class S3Storage final : public ObjectStorage {
   Status prepare_directory(const std::string& directory_url) override;
   Status probe_upload_checksums(const std::string& staging_url) override;
   Status delete_file(const std::string& url) override;
+  Status delete_files(const std::vector<std::string>& urls) override;
   Result<std::optional<FileInfo>> create_permit(const std::string& staging_url,
                                                 const std::string& publisher_id) override;
   Status stop_publishers(const std::string& staging_url) override;

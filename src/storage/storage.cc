@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/parallel.h"
 #include "storage/output_storage.h"
 #include "storage/url.h"
 
@@ -14,6 +15,11 @@ Result<std::vector<std::string>> Storage::read_files(const std::vector<std::stri
     RS_ASSIGN_OR_RETURN(contents[index], read_file(urls[index], max_size_bytes));
   }
   return contents;
+}
+
+Status Storage::delete_files(const std::vector<std::string>& urls) {
+  return run_in_parallel(urls.size(), kStorageConcurrency,
+                         [&](size_t index, size_t) { return delete_file(urls[index]); });
 }
 
 Status Storage::list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) {

@@ -93,6 +93,9 @@ class Storage {
 
   // Succeeds if `url` is absent.
   virtual Status delete_file(const std::string& url) = 0;
+
+  // Like delete_file for each URL. S3 deletes many with one request, so they must share a bucket.
+  virtual Status delete_files(const std::vector<std::string>& urls);
 };
 
 // Returns the process-wide back end for `url`.

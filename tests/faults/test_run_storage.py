@@ -13,7 +13,7 @@ from support.datasets import Dataset, check_sorted_content, make_scans
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
 from support.records import Job, create_job, make_records
-from support.s3_proxy import insert_s3_proxy, make_error_action
+from support.s3_proxy import Reply, Request, insert_s3_proxy, make_error_action
 from support.text_records import Field, GatedTextJob, TextJob, make_random_records
 from test_drain_of_stopped_jobs import drain_worker
 from test_scratch_disks import prepare_job
@@ -70,6 +70,31 @@ def test_command_does_not_wait_for_the_cleanup_of_an_unused_run_storage(cluster,
     cluster.start(1)
     assert cluster.run_job(create_stored_job(cluster, make_records(1000)))["cleaned_up"]
     wait_until(lambda: rule.match_count > 0, "the delayed cleanup lists the run storage")
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+@pytest.mark.parametrize("batch_action", [
+    Request.forward_request, make_error_action(501, "NotImplemented"),
+    lambda request: request.send_reply(Reply(200, b"<DeleteResult/>"))],
+    ids=["supported", "refused", "unconfirmed"])
+def test_cleanup_deletes_many_objects_with_each_request(cluster, minio_server, batch_action):
+    object_count = 300
+    proxy = insert_s3_proxy(cluster, minio_server)
+    batches = proxy.add_rule(r"^POST \S*\?delete", itertools.repeat(batch_action))
+    deletions = proxy.add_rule(r"^DELETE \S*/_runs-", itertools.repeat(Request.forward_request))
+    gated = create_gated_job(cluster)
+    [holder] = gated.add_workers(1)
+    gated.run_to_gate()
+    for index in range(object_count):
+        cluster.storage.write_file(f"runs/_runs-{gated.job_id}/<a&b>-{index}", b"x")
+    gated.add_workers(1)
+    drain_worker(cluster, holder)
+    finish_job(gated)
+    assert batches.match_count > 0
+    if batch_action is Request.forward_request:
+        assert deletions.match_count == 0
+    else:
+        assert deletions.match_count >= object_count
 
 
 @pytest.mark.all_storages
