@@ -369,9 +369,14 @@ Result<proto::DryRunReply> sample_dry_run_input(scheduler::Submission& submissio
   RS_RETURN_IF_ERROR(submission.inputs.status());
   std::vector<proto::InputFile>& files = *submission.inputs;
   const proto::JobRequest& request = submission.request;
-  RS_RETURN_IF_ERROR(convert_to_refusal(run_in_parallel(
-      files.size(), kStorageConcurrency,
-      [&](size_t index, size_t) { return storage::check_readable(files[index]); })));
+  RS_RETURN_IF_ERROR(convert_to_refusal(
+      run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        // On a store the first range stands for its output, whose objects one job has written.
+        const std::string& output_url = files[index].sorted_output_url();
+        const bool is_represented = index > 0 && is_s3_url(output_url) &&
+                                    files[index - 1].sorted_output_url() == output_url;
+        return is_represented ? Status() : storage::check_readable(files[index]);
+      })));
   if (request.has_text_format()) return sample_text_input(request, files);
   const uint32_t record_size = request.record_size();
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,

@@ -3,9 +3,13 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <utility>
 
+#include "base/parallel.h"
 #include "dataset/snapshot.h"
+#include "dataset/source_indexes.h"
 #include "dataset/source_lookup.h"
 #include "dataset/url_resolver.h"
 #include "input/file_names.h"
@@ -39,46 +43,91 @@ void add_pending_files(const proto::Partition& partition, output::Manifest& mani
   }
 }
 
-Result<input::UrlExpansion> expand_members(const proto::JobRequest& request,
-                                           const OutputSelection& selection,
-                                           const SelectedOutputs& members) {
-  input::UrlExpansion expansion{.is_resolved = true};
-  input::ListingBudget budget;
-  for (const SelectedOutput& member : members) {
-    const std::string partition_url =
-        storage::join_url(selection.get_log().get_root_url(), member.partition->name());
-    if (input::is_excluded(request.input_options(), partition_url)) {
-      expansion.add_skipped_file(partition_url, proto::SkippedFile::EXCLUDED);
-      continue;
-    }
-    // A job that has read them must not report their files as removed from its input.
-    for (const proto::RetiredOutput& retired : member.partition->retired_outputs()) {
-      const std::string& path = retired.output().path();
-      if (find_successor(*member.partition, path) != member.entry || path == member.entry->path())
-        continue;
-      expansion.add_skipped_file(storage::join_url(selection.get_log().get_root_url(), path),
-                                 proto::SkippedFile::SORTED);
-    }
-    RS_ASSIGN_OR_RETURN(const output::Manifest manifest, selection.read_manifest(member));
-    RS_ASSIGN_OR_RETURN(input::UrlExpansion part, input::expand_url(member.url, request, budget));
-    for (input::ListedOutput& output : part.outputs) {
-      output.manifest.retracted_sources = manifest.retracted_sources;
-      if (output.manifest != manifest) {
-        return make_error(StatusCode::kUnavailable, "output={} has just changed", member.url);
-      }
-      output.is_in_dataset = true;
-      output.pinned_url = selection.format_pinned_url(member);
-      output::clear_file_lists(output.manifest);
-      if (!member.is_late() && !request.has_dataset())
-        add_pending_files(*member.partition, output.manifest);
-      expansion.outputs.push_back(std::move(output));
-    }
-    if (part.outputs.empty() && !input::is_excluded(request.input_options(), member.url)) {
+// Moves the outputs that the walk has pinned out of `expansion`. The keys are their URLs.
+using ExpansionsByOutput = std::map<std::string, input::UrlExpansion>;
+ExpansionsByOutput take_listed_outputs(input::UrlExpansion& expansion) {
+  ExpansionsByOutput parts;
+  for (input::ListedOutput& output : std::exchange(expansion.outputs, {})) {
+    input::UrlExpansion& part = parts[output.url];
+    part.outputs.push_back(std::move(output));
+  }
+  for (proto::InputFile& file : std::exchange(expansion.files, {})) {
+    const auto part = parts.find(file.sorted_output_url());
+    (part == parts.end() ? expansion : part->second).files.push_back(std::move(file));
+  }
+  for (const proto::SkippedFile& file : expansion.skipped_files) {
+    const auto part = parts.find(storage::get_parent_url(file.url()));
+    if (part != parts.end()) part->second.skipped_files.push_back(file);
+  }
+  return parts;
+}
+
+// `part` is what the walk has found at the member's URL, if anything.
+Status expand_member(const proto::JobRequest& request, const OutputSelection& selection,
+                     const SelectedOutput& member, input::ListingBudget& budget,
+                     input::UrlExpansion& part) {
+  // The walk precedes the read of the log, so it may have found an earlier output.
+  if (part.outputs.size() != 1 || !check_manifest(member, part.outputs[0].manifest).ok() ||
+      input::is_input_url_excluded(request.input_options(), member.url, /*is_file=*/false)) {
+    RS_ASSIGN_OR_RETURN(part, input::expand_url(member.url, request, budget));
+  }
+  if (part.outputs.size() != 1 || part.outputs[0].url != member.url) {
+    RS_RETURN_IF_ERROR(selection.read_manifest(member).status());
+    if (!part.outputs.empty() || !input::is_excluded(request.input_options(), member.url)) {
       part.omissions.add_refusal(member.url, "this output of the dataset could not be listed");
     }
+    return {};
+  }
+  input::ListedOutput& output = part.outputs[0];
+  RS_RETURN_IF_ERROR(check_manifest(member, output.manifest));
+  output.manifest.retracted_sources = list_retracted_sources(*member.entry);
+  output.is_in_dataset = true;
+  output.pinned_url = selection.format_pinned_url(member);
+  output::clear_file_lists(output.manifest);
+  if (!member.is_late() && !request.has_dataset()) {
+    add_pending_files(*member.partition, output.manifest);
+  }
+  return {};
+}
+
+Result<input::UrlExpansion> expand_members(const proto::JobRequest& request,
+                                           const OutputSelection& selection,
+                                           const SelectedOutputs& members,
+                                           ExpansionsByOutput listed_outputs = {}) {
+  const std::string& root_url = selection.get_log().get_root_url();
+  input::ListingBudget budget;
+  std::vector<input::UrlExpansion> parts(members.size());
+  for (size_t index = 0; index < members.size(); ++index) {
+    parts[index] = std::move(listed_outputs[members[index].url]);
+  }
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(members.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+        const SelectedOutput& member = members[index];
+        input::UrlExpansion& part = parts[index];
+        const std::string partition_url = storage::join_url(root_url, member.partition->name());
+        if (input::is_excluded(request.input_options(), partition_url)) {
+          part = {};
+          part.add_skipped_file(partition_url, proto::SkippedFile::EXCLUDED);
+          return {};
+        }
+        RS_RETURN_IF_ERROR(expand_member(request, selection, member, budget, part));
+        // A job that has read them must not report their files as removed from its input.
+        for (const proto::RetiredOutput& retired : member.partition->retired_outputs()) {
+          const std::string& path = retired.output().path();
+          if (find_successor(*member.partition, path) == member.entry &&
+              path != member.entry->path()) {
+            part.add_skipped_file(storage::join_url(root_url, path), proto::SkippedFile::SORTED);
+          }
+        }
+        return {};
+      }));
+  input::UrlExpansion expansion{.is_resolved = true};
+  for (input::UrlExpansion& part : parts) {
+    std::ranges::move(part.outputs, std::back_inserter(expansion.outputs));
     std::ranges::move(part.files, std::back_inserter(expansion.files));
     std::ranges::move(part.skipped_files, std::back_inserter(expansion.skipped_files));
     expansion.omissions.add_list(part.omissions);
+    part = {};
   }
   return expansion;
 }
@@ -106,17 +155,37 @@ Result<OutputSelection*> select_pinned_output(const output::PinnedUrl& url, UrlR
                          url.text, url.version.value_or(0));
 }
 
-Result<input::UrlExpansion> expand_pinned_url(const proto::JobRequest& request,
-                                              const output::PinnedUrl& url, UrlResolver& resolver) {
-  if (url.version) {
-    SelectedOutputs members;
-    RS_ASSIGN_OR_RETURN(const OutputSelection* const selection,
-                        select_pinned_output(url, resolver, members));
-    RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion,
-                        expand_members(request, *selection, members));
-    for (input::ListedOutput& output : expansion.outputs) output.is_version_pinned = true;
-    return expansion;
+// Expands those of `urls` that name a version of a dataset, concurrently.
+Status expand_versioned_urls(const proto::JobRequest& request,
+                             std::span<const std::string* const> urls, UrlResolver& resolver,
+                             std::span<input::UrlExpansion> expansions) {
+  std::vector<const OutputSelection*> selections(urls.size());
+  std::vector<SelectedOutputs> members(urls.size());
+  for (size_t index = 0; index < urls.size(); ++index) {
+    const output::PinnedUrl url = output::split_pinned_url(*urls[index]);
+    if (url.pin.empty()) continue;
+    if (url.selection.since_version) {
+      return make_path_error(StatusCode::kInvalidArgument, url.text,
+                             "url={} names the changes since version={}, but a job reads whole "
+                             "outputs: list them without --since",
+                             url.text, *url.selection.since_version);
+    }
+    if (!url.version) continue;
+    RS_ASSIGN_OR_RETURN(selections[index], select_pinned_output(url, resolver, members[index]));
   }
+  if (resolver.get_datasets().empty()) return {};
+  return run_in_parallel(urls.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+    if (selections[index] == nullptr) return {};
+    RS_ASSIGN_OR_RETURN(expansions[index],
+                        expand_members(request, *selections[index], members[index]));
+    for (input::ListedOutput& output : expansions[index].outputs) output.is_version_pinned = true;
+    return {};
+  });
+}
+
+// Requires: `url` names no version.
+Result<input::UrlExpansion> expand_pinned_url(const proto::JobRequest& request,
+                                              const output::PinnedUrl& url) {
   input::ListingBudget budget;
   RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion, input::expand_url(url.text, request, budget));
   RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(url.text));
@@ -148,7 +217,8 @@ Result<bool> replace_expansion(const proto::JobRequest& request, const std::stri
     }
     return false;
   }
-  RS_ASSIGN_OR_RETURN(input::UrlExpansion resolved, expand_members(request, *selection, *members));
+  RS_ASSIGN_OR_RETURN(input::UrlExpansion resolved, expand_members(request, *selection, *members,
+                                                                   take_listed_outputs(expansion)));
   for (const std::string& listed_url : listed_urls) {
     if (is_path_used(selection->get_snapshot(), get_relative_path(*root_url, listed_url))) continue;
     if (std::ranges::count(expansion.unfinished_output_urls, listed_url) > 0) {
@@ -235,6 +305,7 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
   const auto add_warning = [&](const std::string& warning) {
     if (!warning.empty() && std::ranges::count(warnings, warning) == 0) warnings.push_back(warning);
   };
+  RS_RETURN_IF_ERROR(expand_versioned_urls(request, urls, resolver, expansions));
   for (size_t index = 0; index < urls.size(); ++index) {
     input::UrlExpansion& expansion = expansions[index];
     RS_ASSIGN_OR_RETURN(const bool is_log, resolver.is_log_directory(*urls[index]));
@@ -243,16 +314,11 @@ Status resolve_job_input(const proto::JobRequest& request, std::span<const std::
       continue;
     }
     if (const output::PinnedUrl url = output::split_pinned_url(*urls[index]); !url.pin.empty()) {
-      if (url.selection.since_version) {
-        return make_path_error(StatusCode::kInvalidArgument, url.text,
-                               "url={} names the changes since version={}, but a job reads whole "
-                               "outputs: list them without --since",
-                               url.text, *url.selection.since_version);
-      }
       add_warning(url.selection.describe_omissions());
-      RS_ASSIGN_OR_RETURN(expansion, expand_pinned_url(request, url, resolver));
-      if (!url.version)
+      if (!url.version) {
+        RS_ASSIGN_OR_RETURN(expansion, expand_pinned_url(request, url));
         RS_RETURN_IF_ERROR(refuse_stale_outputs(url.text, {url.text}, resolver, expansion));
+      }
       for (input::ListedOutput& output : expansion.outputs) outputs.push_back(&output);
       continue;
     }

@@ -216,7 +216,6 @@ std::string OutputSelection::format_pinned_url(const SelectedOutput& output) con
 }
 
 Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& output) const {
-  const proto::DatasetOutput& entry = *output.entry;
   Result<output::Manifest> manifest = output::read_manifest(output.url);
   if (absl::IsNotFound(manifest.status())) {
     return make_path_error(StatusCode::kDataLoss, output.url,
@@ -225,15 +224,21 @@ Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& ou
                            output.url, get_snapshot().version(),
                            quote_argument(escape_glob(output.partition->name())));
   }
-  if (!manifest.ok() ||
-      (manifest->job_id == entry.job_id() && manifest->commit_unix_ms == entry.commit_unix_ms() &&
-       manifest->record_count == entry.totals().record_count() &&
-       manifest->checksum == entry.totals().checksum() &&
-       (entry.source_column().spans().empty() ||
-        (manifest->source_count == count_sources(entry.source_column()) &&
-         output::sum_source_checksums(*manifest) == entry.source_column().checksum())))) {
-    if (manifest.ok()) manifest->retracted_sources = list_retracted_sources(entry);
-    return manifest;
+  RS_RETURN_IF_ERROR(manifest.status());
+  RS_RETURN_IF_ERROR(check_manifest(output, *manifest));
+  manifest->retracted_sources = list_retracted_sources(*output.entry);
+  return manifest;
+}
+
+Status check_manifest(const SelectedOutput& output, const output::Manifest& manifest) {
+  const proto::DatasetOutput& entry = *output.entry;
+  if (manifest.job_id == entry.job_id() && manifest.commit_unix_ms == entry.commit_unix_ms() &&
+      manifest.record_count == entry.totals().record_count() &&
+      manifest.checksum == entry.totals().checksum() &&
+      (entry.source_column().spans().empty() ||
+       (manifest.source_count == count_sources(entry.source_column()) &&
+        output::sum_source_checksums(manifest) == entry.source_column().checksum()))) {
+    return {};
   }
   const auto describe = [](const std::string& job_id, int64_t unix_ms, uint64_t record_count,
                            uint64_t checksum) {
@@ -243,8 +248,7 @@ Result<output::Manifest> OutputSelection::read_manifest(const SelectedOutput& ou
   return make_path_error(
       StatusCode::kDataLoss, output.url,
       "output={} was replaced: its manifest has {}, but the dataset's log has {}", output.url,
-      describe(manifest->job_id, manifest->commit_unix_ms, manifest->record_count,
-               manifest->checksum),
+      describe(manifest.job_id, manifest.commit_unix_ms, manifest.record_count, manifest.checksum),
       describe(entry.job_id(), entry.commit_unix_ms(), entry.totals().record_count(),
                entry.totals().checksum()));
 }

@@ -132,4 +132,7 @@ inline std::string get_relative_path(std::string_view root_url, std::string_view
   return std::string(url.substr(std::min(url.size(), root_url.size() + (root_url != "/"))));
 }
 
+// Returns kDataLoss unless `manifest` is that of the log's entry for `output`.
+Status check_manifest(const SelectedOutput& output, const output::Manifest& manifest);
+
 }  // namespace rangesort::dataset

@@ -1,9 +1,14 @@
 #include "input/directory_reader.h"
 
 #include <algorithm>
+#include <iterator>
+#include <optional>
 #include <span>
+#include <utility>
 
+#include "base/parallel.h"
 #include "output/input_list.h"
+#include "output/sources.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -13,6 +18,16 @@ using Type = Entry::Type;
 
 // Above this many subdirectories, one listing of all keys is faster than a request for each.
 constexpr size_t kMaxShallowEntryCount = 64;
+
+constexpr size_t kPageKeyCount = 1000;
+
+// Whether half of the last page of `keys` are of one output that is a directory below `url_prefix`,
+// so that its siblings probably need a request each anyway.
+bool is_in_large_output(const std::string& url_prefix, std::span<const storage::FileInfo> keys) {
+  const std::optional<std::string> url =
+      output::get_range_output_url(keys[keys.size() - kPageKeyCount / 2].url);
+  return url && url->size() >= url_prefix.size() && keys.back().url.starts_with(*url + '/');
+}
 
 // A directory sorts as if its name ended with a slash, which is the order of the files below it.
 void sort_entries(Entries& entries) {
@@ -163,16 +178,43 @@ class S3Reader final : public DirectoryReader {
     return select_keys(cached_keys_, prefix);
   }
 
-  Result<std::vector<storage::FileInfo>> list_keys(const storage::KeyQuery& query) {
+  Result<std::vector<storage::FileInfo>> list_keys(const storage::KeyQuery& query) const {
     std::vector<storage::FileInfo> keys;
     Status status;
+    bool has_large_output = false;
     RS_RETURN_IF_ERROR(storage_.list_keys(query, [&](storage::FileInfo key) {
       status = budget_.add_entry(key.url);
       keys.push_back(std::move(key));
-      return status.ok();
+      has_large_output = query.is_recursive && keys.size() % kPageKeyCount == 0 &&
+                         is_in_large_output(query.url_prefix, keys);
+      return status.ok() && !has_large_output;
     }));
     RS_RETURN_IF_ERROR(status);
+    if (has_large_output) {
+      RS_ASSIGN_OR_RETURN(keys, list_directories_concurrently(query.url_prefix));
+    }
     std::ranges::sort(keys, {}, &storage::FileInfo::url);
+    return keys;
+  }
+
+  // The pages of one listing are serial, and a month of outputs has over a thousand.
+  Result<std::vector<storage::FileInfo>> list_directories_concurrently(
+      const std::string& url_prefix) const {
+    RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> keys,
+                        list_keys({.url_prefix = url_prefix, .is_recursive = false}));
+    const auto directories = std::ranges::partition(keys, [&](const storage::FileInfo& key) {
+      return key.url == url_prefix || !key.url.ends_with('/');
+    });
+    std::vector<std::vector<storage::FileInfo>> listings(directories.size());
+    RS_RETURN_IF_ERROR(
+        run_in_parallel(listings.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+          RS_ASSIGN_OR_RETURN(listings[index], list_keys({directories[index].url}));
+          return {};
+        }));
+    keys.erase(directories.begin(), directories.end());
+    for (std::vector<storage::FileInfo>& listing : listings) {
+      std::ranges::move(std::exchange(listing, {}), std::back_inserter(keys));
+    }
     return keys;
   }
 

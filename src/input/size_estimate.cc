@@ -164,6 +164,7 @@ Status estimate_sizes(const proto::JobRequest& request, std::vector<proto::Input
   std::map<proto::Compression, Files> groups;
   Files large_files;
   for (proto::InputFile& file : files) {
+    if (file.frame_count() > 0) continue;  // Its output's manifest has supplied its size.
     if (file.is_size_estimated()) {
       groups[file.compression()].push_back(&file);
       const bool is_large = file.compressed_bytes() > total_bytes / kMaxDividedFileCount;

@@ -7,9 +7,11 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "base/parallel.h"
+#include "base/sizes.h"
 #include "input/file_names.h"
 #include "input/glob_matching.h"
 #include "input/input_errors.h"
@@ -489,8 +491,41 @@ class UrlExpander {
     return absl::OkStatus();
   }
 
-  Status add_output(const std::string& url, output::Manifest manifest, const Entries& entries) {
+  // Pins each range that the store has listed with its size in the manifest, and leaves the other
+  // elements empty. `entries` are those of the output at `url`. An NFS client caches listings.
+  Result<std::vector<proto::InputFile>> pin_listed_ranges(const std::string& url,
+                                                          const output::Manifest& manifest,
+                                                          const Entries& entries) {
     std::vector<proto::InputFile> files(manifest.ranges.size());
+    if (!is_s3_url(url)) return files;
+    absl::flat_hash_map<std::string, size_t> indexes_by_url;
+    std::set<std::string> directory_urls;
+    for (size_t index = 0; index < files.size(); ++index) {
+      std::string range_url = storage::join_url(url, manifest.ranges[index].path);
+      directory_urls.insert(storage::get_parent_url(range_url));
+      indexes_by_url[std::move(range_url)] = index;
+    }
+    const auto pin_entries = [&](const Entries& listed_entries) {
+      for (const Entry& entry : listed_entries) {
+        const auto range = indexes_by_url.find(entry.file.url);
+        if (range != indexes_by_url.end() && entry.type == Type::kFile &&
+            entry.file.size_bytes == manifest.ranges[range->second].size_bytes) {
+          files[range->second] = storage::make_input_file(entry.file);
+        }
+      }
+    };
+    pin_entries(entries);
+    directory_urls.erase(url);
+    for (const std::string& directory_url : directory_urls) {
+      RS_ASSIGN_OR_RETURN(const Entries staged_entries, read_entries(directory_url, {}));
+      pin_entries(staged_entries);
+    }
+    return files;
+  }
+
+  Status add_output(const std::string& url, output::Manifest manifest, const Entries& entries) {
+    RS_ASSIGN_OR_RETURN(std::vector<proto::InputFile> files,
+                        pin_listed_ranges(url, manifest, entries));
     if (Status status = output::pin_range_files(url, manifest.ranges, files); !status.ok()) {
       return add_omission(status);
     }
@@ -502,6 +537,11 @@ class UrlExpander {
       file.set_sorted_output_url(url);
       file.set_checksum(range.checksum);
       mark_compression(file);
+      if (file.is_size_estimated() && manifest.is_compressed() && manifest.has_block_checksums()) {
+        const uint64_t unit_count = manifest.count_units(range);
+        file.set_size_bytes(unit_count * manifest.record_size);
+        file.set_frame_count(divide_rounding_up(unit_count, uint64_t{manifest.block_record_count}));
+      }
       if (!is_s3_url(url)) file.set_device_id(storage::inspect_path(file.url()).identity.first);
     }
     for (const Entry& entry : entries) {

@@ -235,6 +235,7 @@ void Context::handle_output_result(const std::string& job_id, OutputResult resul
   if (absl::IsUnavailable(error) &&
       now_ - first_time.value_or(now_) < kPolicy.storage_outage_timeout) {
     state.last_error = error;
+    state.is_listing_slow = result.pending_listing.has_value();
     state.pending_listing = std::move(result.pending_listing);
     if (!first_time) first_time = now_;
     state.retry_time = now_ + kPolicy.output_retry_delay;
@@ -274,6 +275,12 @@ Status Context::get_storage_error(const std::string& job_id) const {
   const OutputState& state = entry->second;
   const bool is_overdue = state.in_flight && now_ - state.start_time > kPolicy.progress_timeout;
   return is_overdue && state.last_error.ok() ? make_overdue_error(state) : state.last_error;
+}
+
+bool Context::has_failed_storage_request(const std::string& job_id) const {
+  const auto entry = output_states_.find(job_id);
+  return !log_error_.ok() || (entry != output_states_.end() && !entry->second.last_error.ok() &&
+                              !entry->second.is_listing_slow);
 }
 
 }  // namespace rangesort::scheduler

@@ -104,6 +104,8 @@ class Context {
   bool is_log_blocked() const { return !log_error_.ok(); }
   // Returns why the log or the job's output operation is being retried or overdue, if either is.
   Status get_storage_error(const std::string& job_id) const;
+  // False if that error only says that an operation or a listing has not ended yet.
+  bool has_failed_storage_request(const std::string& job_id) const;
 
  private:
   struct OutputState {
@@ -117,6 +119,7 @@ class Context {
     std::optional<Instant> first_error_time;
     std::optional<Instant> first_listing_error_time;  // Of a kCheck's listing of the input.
     std::optional<PendingListing> pending_listing;
+    bool is_listing_slow = false;  // That is all that last_error says.
   };
 
   Status make_overdue_error(const OutputState& state) const;

@@ -1,5 +1,6 @@
 #include "sync/merge_request.h"
 
+#include "base/parallel.h"
 #include "output/output_format.h"
 #include "proto/record_sizes.h"
 
@@ -11,9 +12,17 @@ Result<proto::JobRequest> make_merge_request(const dataset::OutputSelection& sel
   proto::JobRequest request;
   std::optional<output::OutputFormat> common_format;
   bool has_records = false;
-  for (const dataset::SelectedOutput& output : outputs) {
+  std::vector<output::Manifest> manifests(outputs.size());
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(outputs.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+        RS_ASSIGN_OR_RETURN(manifests[index], selection.read_manifest(outputs[index]));
+        manifests[index].ranges = std::vector<output::ManifestRange>();
+        return {};
+      }));
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    const dataset::SelectedOutput& output = outputs[index];
+    const output::Manifest& manifest = manifests[index];
     request.add_input_urls(selection.format_pinned_url(output));
-    RS_ASSIGN_OR_RETURN(const output::Manifest manifest, selection.read_manifest(output));
     RS_ASSIGN_OR_RETURN(output::OutputFormat format, output::OutputFormat::parse(manifest));
     // An output of text without records may have no columns.
     if (!has_records) {

@@ -189,6 +189,9 @@ std::string describe_blocked_job(const ExecutionContext& job,
                                  const std::vector<TaskSet*>& task_sets) {
   const Cluster& cluster = job.cluster;
   if (const Status error = job.context.get_storage_error(job.job.job_id()); !error.ok()) {
+    if (!job.context.has_failed_storage_request(job.job.job_id())) {
+      return "waiting for storage: " + get_message(error);
+    }
     return fmt::format("{}storage is unavailable: {}", job.context.is_log_blocked() ? "state " : "",
                        get_message(error));
   }

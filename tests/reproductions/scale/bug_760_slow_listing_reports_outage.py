@@ -1,37 +1,35 @@
 """A job whose storage requests all succeed must not report that storage is unavailable.
 
-The trigger delays each HEAD of 500 range files by 0.4 s. The control has no delay.
+The trigger holds the commit's listing of the input until the job reports why it is blocked. The
+control does not hold it.
 """
 
-import time
+import os
+import tempfile
 
 from concurrent.futures import ThreadPoolExecutor
 
-from common import IS_CONTROL, report_verdict
-from harness import Cluster, create_night_with_withdrawal, export_dataset, is_range_file
+from common import IS_CONTROL, report_verdict, require, wait_until
+from harness import Cluster, create_night_with_withdrawal, export_dataset
 
 
 def main():
-    with Cluster() as cluster, ThreadPoolExecutor() as executor:
-        create_night_with_withdrawal(cluster, 500)
-        if not IS_CONTROL:
-            cluster.proxy.get_delay_seconds = lambda request: (
-                0.4 if request.method == "HEAD" and is_range_file(request) else 0)
-        export = executor.submit(export_dataset, cluster)
-        reasons = {}
-        while not export.done():
-            job = cluster.get_last_job()
-            if job["blocked_reason"]:
-                reasons[job["phase"]] = job["blocked_reason"]
-            time.sleep(0.3)
-        phase_seconds = export.result()["phase_seconds"]
-        requests = cluster.proxy.take_requests()
-        assert all(request.status < 500 for request in requests)
-        permit_count = sum(request.method == "PUT" and ".permit" in request.key
-                           for request in requests)
-    return any("unavailable" in reason for reason in reasons.values()), (
-        f"no request failed; blocked_reason={reasons} permit_count={permit_count} "
-        f"phase_seconds={phase_seconds}")
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor() as executor:
+        gate_path = f"{directory}/gate"
+        os.environ["RANGESORT_FAULTS"] = f"coordinator.late_files=block:{gate_path}"
+        with Cluster() as cluster:
+            create_night_with_withdrawal(cluster, 4)
+            if not IS_CONTROL:
+                open(gate_path, "w").close()
+            export = executor.submit(export_dataset, cluster)
+            wait_until(lambda: export.done() or cluster.get_last_job()["blocked_reason"],
+                       "the end of the export, or its blocked_reason", interval_seconds=0.2)
+            reason = cluster.get_last_job()["blocked_reason"] or ""
+            if not IS_CONTROL:
+                require("listing" in reason, f"blocked_reason={reason} names no listing")
+                os.remove(gate_path)
+            require(export.result()["record_count"] == 75_000, "the export is wrong")
+    return "unavailable" in reason, f"no request failed; blocked_reason={reason}"
 
 
 report_verdict(main)

@@ -1,0 +1,95 @@
+"""The requests for a dataset do not grow with its ranges, and they still find every damage."""
+
+import itertools
+import json
+
+import numpy as np
+import pytest
+
+from support.checker import check_output, read_manifest
+from support.datasets import make_scans
+from support.nights import DAYS, Nights
+from support.records import KEY, Job
+from support.s3_proxy import Request, insert_s3_proxy
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+RANGE_COUNT = 40
+
+
+@pytest.fixture
+def proxy(cluster, minio_server):
+    """Only the coordinator and the commands use it."""
+    direct_url = cluster.environment["AWS_ENDPOINT_URL"]
+    proxy = insert_s3_proxy(cluster, minio_server)
+    cluster.start_coordinator()
+    proxy_url = cluster.environment["AWS_ENDPOINT_URL"]
+    cluster.environment["AWS_ENDPOINT_URL"] = direct_url
+    cluster.start(1)
+    cluster.environment["AWS_ENDPOINT_URL"] = proxy_url
+    return proxy
+
+
+def count_requests(proxy, pattern):
+    return proxy.add_rule(pattern, itertools.repeat(Request.forward_request))
+
+
+def sort_two_nights(cluster, *options):
+    nights = Nights(cluster, "--ranges", RANGE_COUNT, *options)
+    nights.add_files(*(f"{day}/{name}.dat" for day in DAYS[:2] for name in "ab"))
+    nights.run_sync()
+    return nights
+
+
+def make_merge_job(nights, *inputs):
+    return Job(nights.storage, np.vstack(list(nights.expected_files.values())), inputs=inputs,
+               output="month")
+
+
+@pytest.mark.parametrize("inputs", [["sorted"], ["sorted/2027-*"],
+                                    [f"sorted/{day}" for day in DAYS[:2]]])
+def test_merge_lists_each_night_once_and_requests_no_range(cluster, proxy, inputs):
+    job = make_merge_job(sort_two_nights(cluster), *inputs)
+    range_requests = count_requests(proxy, r"^(HEAD|GET) \S*/sorted/\S*/part-")
+    manifest_reads = count_requests(proxy, rf"^GET \S*/sorted/{DAYS[0]}/_manifest\.json")
+    cluster.run_job(job)
+    # One for each of submission, seal and commit.
+    assert (range_requests.match_count, manifest_reads.match_count) == (0, 3)
+    check_output(job)
+
+
+def test_sort_by_another_key_reads_no_seek_table_on_the_coordinator(cluster, proxy):
+    job = make_merge_job(sort_two_nights(cluster, "--compression", "zstd"), "sorted")
+    job = job.replace(key="40:10")
+    range_requests = count_requests(proxy, r"^(HEAD|GET) \S*/sorted/\S*/part-")
+    cluster.run_job(job)
+    assert range_requests.match_count == 0
+    check_output(job)
+
+
+@pytest.mark.parametrize("damage", ["deleted", "cut", "replaced"])
+def test_export_of_a_damaged_range_publishes_nothing(cluster, proxy, damage):
+    nights = sort_two_nights(cluster)
+    listed_range = read_manifest(nights.make_nightly_job(DAYS[1]))["ranges"][7]
+    path = f"sorted/{DAYS[1]}/{listed_range['path']}"
+    content = nights.storage.read_file(path)
+    if damage == "deleted":
+        nights.storage.delete_file(path)
+    else:
+        nights.storage.write_file(path, content[:-100] + bytes(0 if damage == "cut" else 100))
+    result = nights.run_command("export", "--output", nights.storage.get_url("month"),
+                                *nights.get_cluster_options(), expected_status=None)
+    assert result.returncode in (1, 2) and path in result.stderr
+    assert "month/_manifest.json" not in nights.storage.list_files("month")
+
+
+def test_directories_beside_a_large_output_are_listed_concurrently(cluster, proxy):
+    paths = [*(f"in/a/part-{index:05}.dat" for index in range(1001)),
+             "in/0.dat", "in/a-1/b/c.dat", "in/b.dat", "in/c/d.dat"]
+    for path, record in zip(paths, make_scans(len(paths))):
+        cluster.storage.write_file(path, record.tobytes())
+    directory_listings = count_requests(proxy, r"^GET \S*prefix=\S*in%2F(a-1|c)%2F\s")
+    result = cluster.run_command(
+        "submit", *cluster.get_coordinator_option(), "--dry-run", "--json", "--key", KEY,
+        "--input", cluster.storage.get_url("in"), "--output", cluster.storage.get_url("out"))
+    assert json.loads(result.stdout)["record_count"] == len(paths)
+    assert directory_listings.match_count == 2
