@@ -238,3 +238,56 @@ come from single runs without a trace. Which requests of the coordinator are on 
 does each take on a loaded store of eight erasure sets? Where do the export's 33 s before its reduces go? A latency proxy
 counts round trips, but has neither those latencies nor a store that loses one server in 128. The costs in question grow
 with the 2,004 ranges and 1,000 workers, so 16 hosts do not show them.
+
+### Before
+
+Commit 28969790, which has this round's first bug fixes, on a fifth cluster: GET 161, exchange 224 and PUT 110 MB/s. One run
+of each case. The coordinator and the client reached the store through a proxy on their host that logged each request. That
+host's two cores were saturated while it sent one request for each range, so the proxy may have lengthened those phases.
+
+**The main job took 41.6 s, and its limit is 21 s**: 13.9 s of transfers and 7.4 of computation. It was verified.
+
+| Phase | Start | Half done | 90% | Last | Workers | Store | Network | Disk wait | Idle, task waits | Idle, no task |
+|---|---|---|---|---|---|---|---|---|---|---|
+| List | 0 | | | 0.7 | 1 | 4 | 7 | 0 | 0 | 89 |
+| Sample | 0.7 | 1.4 | 1.6 | 1.7 | 3 | 20 | 34 | 1 | 17 | 26 |
+| Map | 1.7 | 15.0 | 15.1 | 15.2 | 28 | 20 | 37 | 0 | 9 | 5 |
+| Rebalance | 15.2 | | | 17.0 | 6 | 2 | 7 | 0 | 0 | 84 |
+| Reduce, with the kill | 17.0 | 34.2 | 34.7 | 35.5 | 36 | 9 | 44 | 0 | 8 | 4 |
+| Read-back | 35.5 | 38.3 | 38.5 | 38.7 | 2 | 27 | 45 | 0 | 16 | 9 |
+| Publish, from the 90% | 38.5 | | | 41.1 | 0 | 2 | 6 | 0 | 0 | 92 |
+| Cleanup | 41.1 | | | 41.6 | 4 | 4 | 8 | 2 | 0 | 82 |
+
+The last map was one gzip stream of 12.8 s, and the last reduces were on hosts at 0.8 to 0.9 of the median speed. A reduce took
+3.7 s in the median and 8.8 s in the slowest 1%. The coordinator's requests took 15 to 50 ms on the idle store, a page of a
+listing 100 to 450 ms, and a write of the state log under load up to 1.1 s.
+
+**All cores together were busy for 30.9 of the 41.6 s, which is 0.74.** A target of 0.75 therefore needs every wait removed,
+or fewer bytes on the wire. About half of the coordinator's waits were its own CPU time, not round trips: 0.8 s before the
+seal's first request, and 0.4 s before it uploaded 20 MB of input descriptions and 15 MB of checksums for the commit.
+
+**The export took 84.8 s, and its limit is 12 s**: 8.0 s of transfers, and 4.1 s for the 2.1 CPU s/GB of its workers. It was verified.
+
+| Phase | Start | Half done | 90% | Last | Workers | Store | Network | Disk wait | Idle, task waits | Idle, no task |
+|---|---|---|---|---|---|---|---|---|---|---|
+| List | 0 | | | 10.8 | 0 | 2 | 7 | 0 | 0 | 90 |
+| Search for the ranges, and seal | 11.1 | | | 34.9 | 1 | 22 | 33 | 0 | 0 | 44 |
+| Reduce | 34.9 | 65.0 | 66.8 | 68.5 | 12 | 24 | 41 | 0 | 18 | 5 |
+| Read-back | 68.5 | 69.9 | 70.2 | 70.4 | 2 | 21 | 41 | 0 | 14 | 22 |
+| Publish, from the 90% | 70.2 | | | 84.2 | 0 | 2 | 7 | 0 | 0 | 90 |
+| Cleanup | 84.2 | | | 84.8 | 1 | 2 | 10 | 0 | 0 | 88 |
+
+A reduce took 7.1 s in the median and 11.6 s in the slowest 1%. The last ones were ordinary reduces that started at 60 s, on hosts
+of median speed. The 2,004 HEAD requests took 9, 14 and 11 s, in the listing, the seal and the commit. The searches moved 70 GB
+between hosts, and the reduces 218 GB for 48 GB of input and 64 GB of output with parity: MinIO reads a whole erasure block of
+1 MiB from 12 hosts for each small GET. So a wrong guess was that only latency decides a merge; the cores were 75% busy. The
+scheduler called 177 healthy workers far slower than the others.
+
+| Further case | Wall s | What decided |
+|---|---|---|
+| A second night, a worker killed; verified | 85.0 | The seal took 32.5 s to sample the previous night. The client needed 5.4 s before the job, and 2.9 s after it. |
+| A host lost with its store server | 66.8 | One PUT of the state log took 23.5 s, and the cores idled for 19 s. Then 59 read-backs hung for 10 s. |
+| The leader and the workers of eight hosts lost | 58.9 | The cores idled for 9 s after the takeover, and for 6 s in the commit. |
+| 480 workers lost in six steps, with `--run-storage` | 92.0 | No run was stored, 335 GB were mapped again, and each step idled the cores for about 5 s. |
+
+The three fault cases were not verified. The cluster was held for 16 minutes, 70 core-hours.
