@@ -8,6 +8,7 @@
 #include "base/aligned_buffer.h"
 #include "base/memory_copy.h"
 #include "sort/byte_hash.h"
+#include "sort/row.h"
 
 namespace rangesort::run {
 namespace {
@@ -99,8 +100,9 @@ Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_
   const uint32_t block_bytes = kBlockHeaderBytes + payload_bytes + record_count * offset_bytes;
   const bool is_size_valid =
       codec == BlockCodec::kNone ? payload_bytes == record_bytes : payload_bytes < record_bytes;
-  if (codec > BlockCodec::kStrong || record_bytes == 0 || record_bytes > kMaxBlockRecordBytes ||
+  if (codec > BlockCodec::kRows || record_bytes == 0 || record_bytes > kMaxBlockRecordBytes ||
       !is_size_valid || (codec == BlockCodec::kFast && record_size < columnar::kMinRecordSize) ||
+      (codec == BlockCodec::kRows && (record_size > 1 || part_index > 0)) ||
       (record_size > 1 && part_index > 0) || offset_bytes > kMaxSourceOffsetBytes ||
       block_bytes > kMaxBlockBytes) {
     return make_error(StatusCode::kDataLoss,
@@ -117,7 +119,8 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
                          std::span<std::byte> workspace, uint16_t part_index,
                          const columnar::TablePlan& plan,
                          std::span<const std::byte> source_offsets) {
-  RS_CHECK(!records.empty() && records.size() <= kMaxBlockRecordBytes);
+  RS_CHECK(!records.empty() && records.size() <= kMaxBlockRecordBytes &&
+           codec != BlockCodec::kRows);
   RS_CHECK(output.size() >= kBlockHeaderBytes + records.size() + source_offsets.size());
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
   size_t payload_bytes =
@@ -130,6 +133,17 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
   }
   return write_header(records.size() / record_size, payload_bytes, codec, address, output,
                       source_offsets, part_index);
+}
+
+std::optional<BlockHeader> encode_row_block(const PaddedRows& rows, size_t size_bytes,
+                                            const BlockAddress& address,
+                                            const columnar::TablePlan& plan,
+                                            std::span<std::byte> output,
+                                            std::span<std::byte> workspace) {
+  const size_t payload_bytes = rows.encode_payload(
+      plan, output.subspan(kBlockHeaderBytes, get_max_payload_bytes(size_bytes)), workspace);
+  if (payload_bytes == 0) return std::nullopt;
+  return write_header(size_bytes, payload_bytes, BlockCodec::kRows, address, output, {});
 }
 
 void encode_source_offsets(std::span<const uint32_t> offsets, std::vector<std::byte>& encoded) {
@@ -198,6 +212,11 @@ Status decode_verified_records(std::span<const std::byte> bytes, const BlockHead
     if (records != output.data()) copy_bypassing_cache(output.data(), records, output.size());
     return {};
   }
+  if (header.codec == BlockCodec::kRows) {
+    const auto rows = RowPayloadReader::open(payload, record_bytes, workspace);
+    if (rows && rows->try_decode_rows(first_row, output)) return {};
+    return make_decoding_error("invalid row block", header);
+  }
   if (header.codec == BlockCodec::kStrong) {
     const std::span<std::byte> records =
         output.size() == record_bytes ? output : workspace.first(record_bytes);
@@ -229,6 +248,13 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
   return header;
 }
 
+size_t measure_long_row(std::span<const std::byte> bytes) {
+  const sort::Row row(bytes.data());
+  const bool is_long = bytes.size() == kMaxBlockRecordBytes && row.has_valid_header() &&
+                       row.get_size_bytes() > bytes.size();
+  return is_long ? row.get_size_bytes() : 0;
+}
+
 Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t record_size,
                                       const BlockAddress& address, std::span<std::byte> workspace) {
   BlockReader reader;
@@ -241,6 +267,11 @@ Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t
   reader.record_buffer_ = take_prefix(workspace, kMaxBlockRecordBytes);
   reader.workspace_ = workspace.first(kCodecWorkspaceBytes);
   if (codec == BlockCodec::kNone) return reader;
+  if (codec == BlockCodec::kRows) {
+    reader.rows_ = RowPayloadReader::open(reader.payload_, record_count, workspace);
+    if (!reader.rows_) return make_decoding_error("invalid row block", reader.header_);
+    return reader;
+  }
   // Columns are validated without decoding any record.
   const size_t decoded_count = codec == BlockCodec::kFast ? 0 : record_count;
   RS_RETURN_IF_ERROR(
@@ -250,9 +281,19 @@ Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t
   return reader;
 }
 
+// The encoder has compared each key with the one that this computes, and the checksum has matched.
+void BlockReader::decode_rows(uint64_t offset, std::span<std::byte> output) const {
+  RS_CHECK(rows_->try_decode_rows(offset, output));
+}
+
 const std::byte* BlockReader::read_record(uint64_t ordinal, size_t prefix_bytes) {
   const uint64_t row = ordinal - address_.first_ordinal;
   RS_CHECK(row < header_.record_count);
+  if (rows_) {
+    const uint64_t row_end = *std::ranges::upper_bound(rows_->get_row_offsets(), row);
+    decode_rows(row, record_buffer_.first(row_end - row));
+    return record_buffer_.data();
+  }
   if (header_.codec != BlockCodec::kFast) return &payload_[row * record_size_];
   decode_prefixes(ordinal, ordinal + 1, prefix_bytes);
   return &record_buffer_[(ordinal - decoded_.begin_ordinal) * record_size_];
@@ -272,9 +313,21 @@ void BlockReader::decode_prefixes(uint64_t begin_ordinal, uint64_t end_ordinal,
   decoded_ = {begin_ordinal, end_ordinal, prefix_bytes};
 }
 
-std::span<const std::byte> BlockReader::get_bytes() const {
+std::vector<uint16_t> BlockReader::list_row_offsets() const {
   RS_CHECK(record_size_ == 1);
-  return payload_.first(header_.record_count);
+  if (rows_) return {rows_->get_row_offsets().begin(), rows_->get_row_offsets().end() - 1};
+  const std::span<const std::byte> bytes = payload_.first(header_.record_count);
+  std::vector<uint16_t> offsets;
+  if (!sort::has_whole_rows(bytes)) return offsets;
+  for (size_t offset = 0; offset < bytes.size();
+       offset += sort::Row(&bytes[offset]).get_size_bytes()) {
+    offsets.push_back(offset);
+  }
+  return offsets;
+}
+
+size_t BlockReader::measure_long_row() const {
+  return rows_ ? 0 : run::measure_long_row(payload_.first(header_.record_count));
 }
 
 BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordinal,
@@ -286,19 +339,24 @@ BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordina
   const size_t record_bytes = row_count * record_size_;
   const std::span<const std::byte> offsets = source_offsets_.subspan(
       first_row * header_.source_offset_bytes, row_count * header_.source_offset_bytes);
-  if (header_.codec != BlockCodec::kFast) {
+  if (header_.codec == BlockCodec::kNone || header_.codec == BlockCodec::kStrong) {
     return encode_block(payload_.subspan(first_row * record_size_, record_bytes), record_size_,
                         address, header_.codec, output, workspace_, /*part_index=*/0, /*plan=*/{},
                         offsets);
   }
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
+  const std::span<std::byte> space = payload.first(get_max_payload_bytes(record_bytes));
   if (const size_t payload_bytes =
-          columnar::slice_records(get_columns(), first_row, row_count,
-                                  payload.first(get_max_payload_bytes(record_bytes)), workspace_)) {
-    return write_header(row_count, payload_bytes, BlockCodec::kFast, address, output, offsets);
+          rows_ ? rows_->write_slice(first_row, first_row + row_count, space)
+                : columnar::slice_records(get_columns(), first_row, row_count, space, workspace_)) {
+    return write_header(row_count, payload_bytes, header_.codec, address, output, offsets);
   }
-  columnar::decode_records(get_columns(), first_row, {payload.data(), record_size_, row_count},
-                           workspace_);
+  if (rows_) {
+    decode_rows(first_row, payload.first(record_bytes));
+  } else {
+    columnar::decode_records(get_columns(), first_row, {payload.data(), record_size_, row_count},
+                             workspace_);
+  }
   return write_header(row_count, record_bytes, BlockCodec::kNone, address, output, offsets);
 }
 

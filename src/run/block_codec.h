@@ -8,12 +8,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/sizes.h"
 #include "base/status.h"
 #include "columnar/codec.h"
+#include "run/row_codec.h"
 
 namespace rangesort::run {
 
@@ -26,11 +28,12 @@ inline constexpr size_t kMaxSourceOffsetBytes = 2;
 // preserved between calls.
 inline constexpr size_t kCodecWorkspaceBytes = columnar::get_workspace_bytes(kMaxBlockRecordBytes);
 
-// In order of CPU cost.
+// The first three are in order of CPU cost.
 enum class BlockCodec : uint8_t {
   kNone = 0,
   kFast = 1,    // columnar/codec.h: for records of at least 8 bytes that consist of fields.
   kStrong = 2,  // LZ4: finds repetitions at any offset, as in free text.
+  kRows = 3,    // row_codec.h: what kFast becomes for rows. Only encode_row_block takes it.
 };
 
 // Where decoded records will be when they are read.
@@ -67,6 +70,14 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
                          const columnar::TablePlan& plan = {},
                          std::span<const std::byte> source_offsets = {});
 
+// As encode_block, for the `size_bytes` of rows that `rows` were assigned. Returns nothing if that
+// saves too little.
+std::optional<BlockHeader> encode_row_block(const PaddedRows& rows, size_t size_bytes,
+                                            const BlockAddress& address,
+                                            const columnar::TablePlan& plan,
+                                            std::span<std::byte> output,
+                                            std::span<std::byte> workspace);
+
 // Sets `encoded` to the `source_offsets` of encode_block.
 void encode_source_offsets(std::span<const uint32_t> offsets, std::vector<std::byte>& encoded);
 
@@ -80,7 +91,8 @@ Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t reco
                                  const BlockAddress& address);
 
 // Fills `output` with the records from `first_row` of a block for which verify_block returned
-// `header`, and which has that many. Returns kDataLoss if they cannot be decoded.
+// `header`, and which has that many. Returns kDataLoss if they cannot be decoded, as when they
+// divide a row of BlockCodec::kRows.
 Status decode_verified_records(std::span<const std::byte> bytes, const BlockHeader& header,
                                uint32_t record_size, size_t first_row, std::span<std::byte> output,
                                std::span<std::byte> workspace,
@@ -92,6 +104,9 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
                                  const BlockAddress& address, std::span<std::byte> output,
                                  std::span<std::byte> workspace,
                                  Destination destination = Destination::kCache);
+
+// As BlockReader::measure_long_row, for the decoded `bytes` of a block.
+size_t measure_long_row(std::span<const std::byte> bytes);
 
 // Reads parts of a block. Only a block of BlockCodec::kStrong is decoded whole for that.
 class BlockReader {
@@ -108,20 +123,27 @@ class BlockReader {
   // Prepares calls of read_record for these records. 64 of them take as long as two such calls.
   void decode_prefixes(uint64_t begin_ordinal, uint64_t end_ordinal, size_t prefix_bytes);
 
-  // Returns all records, which stay valid like the reader. Requires: `record_size` is 1.
-  std::span<const std::byte> get_bytes() const;
+  // The next two are for rows. For them, read_record returns the row that starts at `ordinal`.
+  // Returns the offset of each row, or none unless the block has whole rows.
+  std::vector<uint16_t> list_row_offsets() const;
+  // Returns the size of the row that starts the block, or 0 unless it exceeds the block.
+  size_t measure_long_row() const;
 
   // Writes a block with the records [begin_ordinal, end_ordinal) to `output`, as encode_block does.
+  // For rows, these are the ordinals of whole ones.
   BlockHeader write_slice(uint64_t begin_ordinal, uint64_t end_ordinal,
                           std::span<std::byte> output);
 
  private:
   columnar::Payload get_columns() const { return {payload_, record_size_, header_.record_count}; }
 
+  void decode_rows(uint64_t offset, std::span<std::byte> output) const;
+
   BlockHeader header_;
   BlockAddress address_;
   uint32_t record_size_ = 0;
-  std::span<const std::byte> payload_;  // The records, unless the codec is BlockCodec::kFast.
+  std::span<const std::byte> payload_;    // The records, unless the codec is kFast or kRows.
+  std::optional<RowPayloadReader> rows_;  // Of BlockCodec::kRows.
   std::span<const std::byte> source_offsets_;
   std::span<std::byte> record_buffer_;
   struct {

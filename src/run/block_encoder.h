@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "run/block_codec.h"
@@ -22,10 +23,12 @@ class BlockEncoder {
   // Uses no codec above `max_codec`. `workspace` is as in block_codec.h and outlives the encoder.
   // `total_bytes` of records are expected, which limits the time that is spent to learn from them.
   // `plan_cache`, unless it is null, outlives the encoder and may spare it that time.
+  // `record_size` is 0 for rows.
   BlockEncoder(uint32_t record_size, BlockCodec max_codec, std::span<std::byte> workspace,
                double stored_byte_cost = kDefaultStoredByteCost, uint64_t total_bytes = UINT64_MAX,
                FieldPlanCache* plan_cache = nullptr)
-      : record_size_(record_size),
+      : has_rows_(record_size == 0),
+        record_size_(has_rows_ ? 1 : record_size),
         max_codec_(max_codec),
         workspace_(workspace),
         stored_byte_cost_(stored_byte_cost),
@@ -44,6 +47,14 @@ class BlockEncoder {
   // Returns the stored fraction with BlockCodec::kFast, after replacing an outdated plan.
   double probe_plan(std::span<const std::byte> records, std::span<std::byte> output);
 
+  LearnedPlan learn_plan(std::span<const std::byte> records, size_t sample_bytes);
+  // With BlockCodec::kFast or kRows. Returns nothing if `learned` does not suit these rows.
+  std::optional<BlockHeader> encode_fields(const LearnedPlan& learned,
+                                           std::span<const std::byte> records,
+                                           const BlockAddress& address, std::span<std::byte> output,
+                                           std::span<const std::byte> source_offsets = {});
+
+  bool has_rows_;
   uint32_t record_size_;
   BlockCodec max_codec_;
   std::span<std::byte> workspace_;
@@ -51,6 +62,7 @@ class BlockEncoder {
   uint64_t total_bytes_;
   FieldPlanCache* plan_cache_;
   std::shared_ptr<const LearnedPlan> learned_ = std::make_shared<LearnedPlan>();
+  PaddedRows padded_rows_;
   BlockCodec codec_ = BlockCodec::kNone;
   uint64_t record_bytes_ = 0;
   uint64_t next_probe_offset_ = 0;

@@ -5,6 +5,7 @@
 
 #include "base/mutex.h"
 #include "columnar/plan.h"
+#include "run/row_layout.h"
 
 namespace rangesort::run {
 
@@ -13,6 +14,7 @@ struct LearnedPlan {
   double stored_byte_cost = 0;
   size_t sample_bytes = 0;
   double stored_fraction = 0;  // Of the block that the sample starts.
+  RowLayout row_layout;        // For rows, `plan` is that of their padded records.
 };
 
 // Keeps the plan that the encoders of a set of runs have learned last. Thread-safe.

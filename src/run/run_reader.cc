@@ -42,14 +42,6 @@ uint32_t find_key_end(const sort::RecordLayout& layout) {
   return end;
 }
 
-// Returns the size of the row that starts the bytes of a block, or 0 unless it exceeds them.
-size_t measure_long_row(std::span<const std::byte> bytes) {
-  const sort::Row row(bytes.data());
-  const bool is_long = bytes.size() == kMaxBlockRecordBytes && row.has_valid_header() &&
-                       row.get_size_bytes() > bytes.size();
-  return is_long ? row.get_size_bytes() : 0;
-}
-
 }  // namespace
 
 // A block, or all blocks of a row that exceeds one. `reader` then has the first.
@@ -67,9 +59,9 @@ struct RunReader::OpenBlock {
   }
 
   // Returns the truncated key of the row that holds `ordinal`.
-  std::string_view find_row_key(uint64_t ordinal) const {
+  std::string_view find_row_key(uint64_t ordinal) {
     const uint16_t offset = std::ranges::upper_bound(row_offsets, ordinal - begin.ordinal)[-1];
-    return sort::truncate_key(sort::Row(&reader.get_bytes()[offset]).get_key());
+    return sort::truncate_key(sort::Row(reader.read_record(begin.ordinal + offset)).get_key());
   }
 
   bool is_left_of_cut(const sort::RecordFormat& format, uint32_t run_id, size_t index,
@@ -341,13 +333,13 @@ Result<RunReader::OpenBlock> RunReader::read_block(const BlockBoundary& begin, u
   const std::span<std::byte> bytes =
       workspace.first(std::min<uint64_t>(end_offset - begin.file_offset, kMaxBlockBytes));
   RS_RETURN_IF_ERROR(read_bytes(begin.file_offset, bytes));
-  const Result<BlockReader> reader = BlockReader::open(
-      bytes, plan_->format.get_unit_size(), {footer_.name, begin.ordinal}, reader_workspace);
+  Result<BlockReader> reader = BlockReader::open(bytes, plan_->format.get_unit_size(),
+                                                 {footer_.name, begin.ordinal}, reader_workspace);
   if (!reader.ok()) return annotate_error(reader.status());
-  const BlockHeader& header = reader->get_header();
+  const BlockHeader header = reader->get_header();
   return OpenBlock{begin,
                    {begin.ordinal + header.record_count, begin.file_offset + header.block_bytes},
-                   *reader};
+                   *std::move(reader)};
 }
 
 Result<RunReader::OpenBlock> RunReader::read_indexed_block(uint64_t ordinal,
@@ -380,18 +372,14 @@ Result<RunReader::OpenBlock> RunReader::read_block_with_record(
 
 // Extends `block` to the end of a row that exceeds it. Sets no offset if its rows are invalid.
 Status RunReader::index_rows(OpenBlock& block) const {
-  const std::span<const std::byte> bytes = block.reader.get_bytes();
   if (block.reader.get_header().part_index > 0) return {};
-  if (const size_t row_bytes = measure_long_row(bytes)) {
+  if (const size_t row_bytes = block.reader.measure_long_row()) {
     const uint64_t end_ordinal = block.begin.ordinal + row_bytes;
     RS_ASSIGN_OR_RETURN(const RunPosition last, find_block(end_ordinal - 1));
     block.end = last.block_end;
     if (block.end.ordinal == end_ordinal) block.row_offsets = {0};
-  } else if (sort::has_whole_rows(bytes)) {
-    for (size_t offset = 0; offset < bytes.size();
-         offset += sort::Row(&bytes[offset]).get_size_bytes()) {
-      block.row_offsets.push_back(offset);
-    }
+  } else {
+    block.row_offsets = block.reader.list_row_offsets();
   }
   return {};
 }

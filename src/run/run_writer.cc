@@ -55,7 +55,7 @@ class RunWriter {
   RunWriter(const RunPlan& plan, const RunWriteOptions& options)
       : plan_(plan),
         options_(options),
-        encoder_(plan.format.get_unit_size(), options.codec,
+        encoder_(get_stored_record_size(plan.format), options.codec,
                  options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost,
                  options.unit_count * plan.format.get_unit_size(), plan.field_plans.get()) {}
 
@@ -219,7 +219,11 @@ class RunWriter {
              !sort::is_left_of_cut(row.get_key(), /*run_id=*/0, ordinal,
                                    plan_.partition_cuts[cut_index_]);
     };
-    if (buffered_bytes + bytes.size() > buffer.size() || follows_cut()) {
+    const bool is_full = buffered_bytes + bytes.size() > buffer.size();
+    while (!is_full && buffered_bytes > 0 && follows_cut() && may_block_cross_cut()) {
+      index_[cut_index_++] = {ordinal, BlockBoundary::kUnknownOffset};
+    }
+    if (is_full || follows_cut()) {
       RS_RETURN_IF_ERROR(write_block(buffer.first(std::exchange(buffered_bytes, 0))));
       while (follows_cut()) index_[cut_index_++] = end_;
     }

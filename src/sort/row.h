@@ -64,6 +64,8 @@ class Row {
     return {start_ + kRowHeaderBytes + key_bytes,
             header.body_bytes - key_bytes - header.get_source_bytes()};
   }
+  bool has_shared_key() const { return load_header().is_key_shared; }
+  bool has_source() const { return load_header().has_source; }
   // Returns 0 if the row has none.
   uint32_t get_source() const {
     uint32_t source = 0;

@@ -133,10 +133,51 @@ char* write_text(std::string_view text, char* output) {
   return output + 1;
 }
 
+// Returns up to 8 digits as the bytes of a word, with zeros after them. Another character sets a
+// high bit. Requires: `text` has at least `offset` characters, and at least 4.
+uint64_t load_digits(std::string_view text, size_t offset) {
+  const size_t size = std::min(text.size() - offset, sizeof(uint64_t));
+  if (size == 0) return 0;
+  uint64_t word = 0;
+  if (text.size() >= sizeof word) {
+    std::memcpy(&word, &text[offset + size - sizeof word], sizeof word);
+  } else {
+    uint32_t first = 0;
+    uint32_t last = 0;
+    std::memcpy(&first, text.data(), sizeof first);
+    std::memcpy(&last, &text[size - sizeof last], sizeof last);
+    word = uint64_t{last} << 32 | uint64_t{first} << 8 * (sizeof word - size);
+  }
+  word = (word ^ 0x3030'3030'3030'3030) >> 8 * (sizeof word - size);
+  return word | ((word + 0x0606'0606'0606'0606) & 0x1010'1010'1010'1010);
+}
+
+// As write_decimal, in a third of its time, but only for 4 to 16 digits that do not start with 0.
+char* write_plain_integer(std::string_view text, char* output) {
+  if (text.size() < 4 || text.size() > 16 || text[0] == '0') return nullptr;
+  const uint64_t first = load_digits(text, 0);
+  const uint64_t second = load_digits(text, std::min(text.size(), sizeof first));
+  if (((first | second) & 0xf0f0'f0f0'f0f0'f0f0) != 0) return nullptr;
+  const auto pack_pairs = [](uint64_t digits) {
+    uint64_t pairs = (digits * 10 + (digits >> 8)) & 0x00ff'00ff'00ff'00ff;
+    pairs = (pairs | pairs >> 8) & 0x0000'ffff'0000'ffff;
+    return (pairs | pairs >> 16) & 0xffff'ffff;
+  };
+  const uint64_t pairs = pack_pairs(first) | pack_pairs(second) << 32;
+  const uint64_t bytes = pairs + 0x0101'0101'0101'0101;
+  *output++ = 2;
+  output = write_big_endian(text.size() - INT16_MIN, 2, output);
+  std::memcpy(output, &bytes, sizeof bytes);
+  output += (std::bit_width(pairs) + 7) / 8;
+  *output = 0;
+  return output + 1;
+}
+
 // A number other than 0 is 0.DIGITS times 10^EXPONENT, without zeros at either end of DIGITS. It
 // becomes a byte for its sign, two for EXPONENT, one for each two digits, and a 0. All after the
 // sign is complemented if it is negative.
 char* write_decimal(std::string_view text, bool is_integer, char* output) {
+  if (char* const end = write_plain_integer(text, output)) return end;
   TextScanner scanner(text);
   const bool is_negative = scanner.take_sign();
   std::string_view whole = scanner.take_digits();

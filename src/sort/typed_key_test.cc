@@ -131,6 +131,21 @@ TEST(TypedKeyTest, OrdersIntegersAndDecimalsExactly) {
                                      {"12", "12."}});
 }
 
+// A leading space keeps a value from write_plain_integer.
+TEST(TypedKeyTest, EncodesPlainIntegersAsOtherDecimals) {
+  Random random;
+  for (int count = 0; count < 100'000; ++count) {
+    std::string text = test_records::make_random_text(1 + random() % 18, "000123456789", random);
+    if (random() % 4 == 0) text[random() % text.size()] = static_cast<char>(random());
+    std::string key;
+    std::string expected_key;
+    const TypedKeyField field = {ValueType::kDecimal};
+    ASSERT_EQ(append_key_field(field, text, key).ok(),
+              append_key_field(field, ' ' + text, expected_key).ok());
+    ASSERT_EQ(key, expected_key) << text;
+  }
+}
+
 TEST(TypedKeyTest, OrdersFloats) {
   expect_order(ValueType::kFloat, {{"-inf", "-Infinity", "-1e999"},
                                    {"-1.7976931348623157e308"},
