@@ -197,6 +197,31 @@ def test_long_second_field_does_not_unbalance_a_hot_first_field(cluster, storage
     assert max(entry["record_count"] for entry in check_text_output(job)["ranges"]) < 1.2 * 2500
 
 
+@pytest.mark.parametrize("range_count", [1, 300])
+@pytest.mark.parametrize("template", [b'%s,%d,depot-%d,"%s"\n',
+                                      b'{"id":"%s","time":%d,"depot":%d,"note":"%s"}\n'])
+def test_runs_store_fields_without_their_keys(cluster, storage, template, range_count):
+    """Scratch is scarce, since runs that stay in the memory of one machine are not compressed."""
+    generator = random.Random(1)
+    rows = [(b"JD%012d" % generator.randrange(10**9) if index % 10 else b"JD000500000000",
+             1_767_225_600_000 + generator.randrange(86_400_000 if index % 10 else 1),
+             generator.randrange(30),
+             generator.choice([b"", b"lost, found"]) if index % 100_000 else b"n" * 100_000)
+            for index in range(600_000)]
+    is_json = template.startswith(b"{")
+    header = b"" if is_json else b"id,time,depot,note\n"
+    content = header + b"".join(template % row for row in rows)
+    storage.write_file("input/a.jsonl" if is_json else "input/a.csv", content)
+    rows.sort(key=lambda row: (row[0], -row[1]))
+    job = TextJob(storage, [template % row for row in rows], header,
+                  options=("--key", "id,time:int:desc", "--ranges", range_count))
+    workers = cluster.start(2, "--scratch-limit", len(content), memory="16MiB")
+    status = cluster.run_job(job)
+    check_text_output(job)
+    assert status["shuffle_bytes"] < 0.45 * len(content)
+    check_peak_memory(workers, 16 * MIB)
+
+
 @pytest.mark.parametrize("suffix, compress", COMPRESSORS[:2])
 def test_largest_records_fit_a_worker_of_256_mib(cluster, storage, suffix, compress):
     records = []

@@ -4,6 +4,8 @@ The trigger is CSV input, sorted by a descending UUID. The control sorts the sam
 bytes as records of fixed width.
 """
 
+# state: fixed
+
 import json
 import random
 import uuid
