@@ -3,6 +3,8 @@
 // the job must not publish under its present transaction.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "base/status.h"
@@ -13,8 +15,10 @@
 
 namespace rangesort::coordinator {
 
-// `request` must outlive the result.
-input::FileFilter make_dataset_filter(const proto::JobRequest& request);
+// Calls `list_input` with the dataset's filter, which is empty without a dataset. On a store, it
+// reads the log meanwhile.
+void run_with_dataset_filter(const proto::JobRequest& request,
+                             absl::FunctionRef<void(const input::FileFilter&)> list_input);
 
 // As in dataset::JobTransaction.
 Result<dataset::ClaimResult> claim_sources(const proto::JobRecord& job);

@@ -52,22 +52,27 @@ constexpr size_t kListingPageSize = 1000;
 
 // A job that release 1.3 accepted with --exclude-sorted finishes with the files that it has pinned.
 // Any other file may be in an excluded output.
-input::FileFilter make_file_filter(const proto::JobRecord& job) {
+void run_with_file_filter(const proto::JobRecord& job,
+                          absl::FunctionRef<void(const input::FileFilter&)> list_input) {
   if (job.request().input_options().excluded_output_urls().empty()) {
-    return make_dataset_filter(job.request());
+    return run_with_dataset_filter(job.request(), list_input);
   }
-  return [&job](std::vector<proto::InputFile>& files) {
+  list_input([&job](std::vector<proto::InputFile>& files) {
     absl::flat_hash_set<std::string> pinned_urls;
     const proto::PinnedInputs inputs(job);
     for (const proto::InputFile& file : inputs.get_files()) pinned_urls.insert(file.url());
     std::erase_if(files, [&](const auto& file) { return !pinned_urls.contains(file.url()); });
     return absl::OkStatus();
-  };
+  });
 }
 
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
-  return input::find_input_changes(job, make_file_filter(job), dataset::resolve_job_input);
+  Result<InputChanges> changes;
+  run_with_file_filter(job, [&](const input::FileFilter& filter_files) {
+    changes = input::find_input_changes(job, filter_files, dataset::resolve_job_input);
+  });
+  return changes;
 }
 
 // A million files take up to minutes, which the event loop cannot spare.
@@ -106,9 +111,11 @@ Result<std::vector<std::string>> find_duplicate_urls(const proto::JobRecord& job
 OutputResult list_input(const proto::JobRecord& job) {
   const auto inspect_input = [&]() -> Result<input::InputListing> {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
-    RS_ASSIGN_OR_RETURN(
-        input::InputListing listing,
-        inspect_job_input(job.request(), {.job = &job, .filter_files = make_file_filter(job)}));
+    Result<input::InputListing> result;
+    run_with_file_filter(job, [&](const input::FileFilter& filter_files) {
+      result = inspect_job_input(job.request(), {.job = &job, .filter_files = filter_files});
+    });
+    RS_ASSIGN_OR_RETURN(input::InputListing listing, std::move(result));
     // Only a changed input is planned again, and the seek tables of 4,000 files take 13 s to read.
     const scheduler::InputDifference difference(job, listing.files);
     if (difference.is_empty()) return listing;

@@ -92,10 +92,12 @@ Status check_skipped_sources(const proto::JobRequest& submitted,
 
 Status inspect_input(const sort::RecordFormat& format, const proto::JobRecord& known_job,
                      scheduler::Submission& submission, const std::stop_token& stop_token) {
-  Result<input::InputListing> listing = inspect_job_input(
-      submission.request, {.stop_token = stop_token,
-                           .known_job = &known_job,
-                           .filter_files = make_dataset_filter(submission.request)});
+  Result<input::InputListing> listing;
+  run_with_dataset_filter(submission.request, [&](const input::FileFilter& filter_files) {
+    listing = inspect_job_input(
+        submission.request,
+        {.stop_token = stop_token, .known_job = &known_job, .filter_files = filter_files});
+  });
   if (!listing.ok()) {
     submission.inputs = listing.status();
     // Without a listing, the format of text is unknown, so the request matches no job.

@@ -192,11 +192,16 @@ Result<Log> adopt_outputs(const std::string& root_url, const AdoptionOptions& op
     if (absl::IsNotFound(log.status())) return created;
   }
   RS_RETURN_IF_ERROR(log.status());
-  const uint64_t version = log->get_snapshot().version();
-  RS_RETURN_IF_ERROR(log->append(
-      [&](const proto::DatasetSnapshot& head) { return extend_log(root_url, head, options); }));
-  if (log->get_snapshot().version() != version) RS_RETURN_IF_ERROR(mark_adopted_outputs(*log));
+  RS_RETURN_IF_ERROR(adopt_new_outputs(*log, options));
   return log;
+}
+
+Status adopt_new_outputs(Log& log, const AdoptionOptions& options) {
+  const uint64_t version = log.get_snapshot().version();
+  RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) {
+    return extend_log(log.get_root_url(), head, options);
+  }));
+  return log.get_snapshot().version() == version ? Status() : mark_adopted_outputs(log);
 }
 
 }  // namespace rangesort::dataset

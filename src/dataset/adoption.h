@@ -37,4 +37,7 @@ struct AdoptionOptions {
 // if a transaction that the log lacks has published an output.
 Result<Log> adopt_outputs(const std::string& root_url, const AdoptionOptions& options);
 
+// Likewise for a log that is open.
+Status adopt_new_outputs(Log& log, const AdoptionOptions& options);
+
 }  // namespace rangesort::dataset

@@ -74,12 +74,6 @@ proto::PendingChange describe_commit_listing(const proto::JobRecord& job,
 
 }  // namespace
 
-Result<JobTransaction> JobTransaction::open(const proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(Log log,
-                      Log::open(request.dataset().root_url(), request.dataset().dataset_id()));
-  return JobTransaction(request, std::move(log));
-}
-
 Status JobTransaction::select_files(std::vector<proto::InputFile>& files) {
   const proto::DatasetBinding& binding = request_.dataset();
   const proto::Transaction* transaction = &proto::Transaction::default_instance();

@@ -30,8 +30,11 @@ struct ClaimResult {
 // without this job's output, which must then not be published.
 class JobTransaction {
  public:
-  // Reads the log, so open one for each operation.
-  static Result<JobTransaction> open(const proto::JobRequest& request);
+  // `log` is that of the request's dataset. The calls that append read its later entries first.
+  JobTransaction(proto::JobRequest request, Log log)
+      : request_(std::move(request)), log_(std::move(log)) {}
+
+  const Log& get_log() const { return log_; }
 
   // Removes the listed files that the job need not read, and puts the others in input order. Opens
   // no input file. Also for a preparation, which has no transaction.
@@ -50,9 +53,6 @@ class JobTransaction {
   Status abort(const proto::JobRecord& job);
 
  private:
-  JobTransaction(proto::JobRequest request, Log log)
-      : request_(std::move(request)), log_(std::move(log)) {}
-
   proto::JobRequest request_;
   Log log_;
 };

@@ -117,14 +117,20 @@ Result<std::vector<UrlRecord>> find_url_records(const PartitionView& view,
     const std::string* table_id = nullptr;
     size_t index = 0;
   };
-  for (const proto::Partition* const partition : list_searched_partitions(view, request)) {
+  const std::vector<const proto::Partition*> partitions = list_searched_partitions(view, request);
+  MetadataReader reader;
+  for (const proto::Partition* const partition : partitions) {
+    expect_table_files(view.root_url, *partition, TableFile::kUrlIndex, reader);
+  }
+  for (const proto::Partition* const partition : partitions) {
     absl::flat_hash_map<size_t, Row> last_rows;  // By file index.
     const bool may_have_orphans =
         view.snapshot.settings().identity_scope() == proto::SCOPE_PARTITION &&
         has_aliases(*partition);
     absl::flat_hash_set<uint64_t> own_source_hashes;  // Only then.
     for (const proto::SourceTableInfo& table : partition->tables()) {
-      RS_ASSIGN_OR_RETURN(const auto entries, read_url_index(view.root_url, table.table_id()));
+      RS_ASSIGN_OR_RETURN(const auto entries,
+                          read_url_index(view.root_url, table.table_id(), &reader));
       for (size_t index = 0; index < entries.size(); ++index) {
         if (may_have_orphans) {
           own_source_hashes.insert(hash_source_id(make_source_id(table.table_id(), index)));

@@ -150,12 +150,13 @@ Result<Log> Log::open(const std::string& root_url, const std::string& dataset_id
   Log log(root_url, *storage);
   RS_ASSIGN_OR_RETURN(const Checkpoints checkpoints, log.list_checkpoints());
   RS_ASSIGN_OR_RETURN(log.snapshot_, log.read_checkpoint(checkpoints, UINT64_MAX));
-  RS_RETURN_IF_ERROR(log.advance_to_head(log.snapshot_));
+  std::optional<std::vector<Receipt>> receipts;
+  RS_RETURN_IF_ERROR(log.advance_to_head(log.snapshot_, receipts));
   if (!dataset_id.empty() && log.snapshot_.settings().dataset_id() != dataset_id) {
     return make_absent_root_error(root_url, dataset_id);
   }
   if (log.snapshot_.has_settings()) {
-    RS_RETURN_IF_ERROR(log.confirm_head(log.snapshot_));
+    RS_RETURN_IF_ERROR(log.confirm_head(log.snapshot_, std::move(receipts)));
     log.has_checkpoint_ = std::ranges::any_of(checkpoints, [&](const auto& checkpoint) {
       return checkpoint.first <= log.snapshot_.version() && checkpoint.second == kCheckpointSuffix;
     });
@@ -186,43 +187,84 @@ Result<Log> Log::create(const std::string& root_url, proto::DatasetSettings sett
 
 Status Log::refresh() {
   proto::DatasetSnapshot snapshot = snapshot_;
-  RS_RETURN_IF_ERROR(advance_to_head(snapshot));
-  // An object is durable once it is visible.
-  if (snapshot.version() != snapshot_.version() && !is_s3_url(root_url_)) {
-    RS_RETURN_IF_ERROR(confirm_head(snapshot));
+  std::optional<std::vector<Receipt>> receipts;
+  RS_RETURN_IF_ERROR(advance_to_head(snapshot, receipts));
+  if (receipts || snapshot.version() != snapshot_.version()) {
+    RS_RETURN_IF_ERROR(confirm_head(snapshot, std::move(receipts)));
   }
   snapshot_ = std::move(snapshot);
   return {};
 }
 
-Status Log::advance_to_head(proto::DatasetSnapshot& snapshot) const {
-  while (true) {
+// On a store, each round is one round trip, and the last one also sets `receipts`.
+Status Log::advance_to_head(proto::DatasetSnapshot& snapshot,
+                            std::optional<std::vector<Receipt>>& receipts) const {
+  for (uint64_t version = get_next_version(snapshot);;) {
+    std::optional<uint64_t> last_version;
+    Result<std::string> next_content;
+    Result<bool> has_marker = false;
+    Result<std::string> head_content;
+    const auto replay_known_entries = [&] {
+      return version == 0 ? Status() : replay_entries(snapshot, version - 1);
+    };
     // This search finds the entries after a missing one, but may be stale. Only the absence of the
     // next entry ends the log.
-    const uint64_t searched_version = get_next_version(snapshot) + 1;
-    RS_ASSIGN_OR_RETURN(const std::optional<uint64_t> last_version,
-                        find_last_entry_of_block(*storage_, root_url_, searched_version));
-    if (last_version) RS_RETURN_IF_ERROR(replay_entries(snapshot, *last_version));
-    const uint64_t version = get_next_version(snapshot);
-    if ((version + 1) / kBlockEntryCount != searched_version / kBlockEntryCount) continue;
-    const Result<std::string> content = read_metadata_file(get_entry_url(root_url_, version));
-    if (absl::IsNotFound(content.status())) break;
-    RS_RETURN_IF_ERROR(content.status());
-    RS_RETURN_IF_ERROR(apply_entry_file(root_url_, version, *content, snapshot, {}));
+    const auto search_block = [&]() -> Status {
+      RS_ASSIGN_OR_RETURN(last_version,
+                          find_last_entry_of_block(*storage_, root_url_, version + 1));
+      return {};
+    };
+    const auto read_next_entry = [&] {
+      next_content = read_metadata_file(get_entry_url(root_url_, version));
+      return storage::ignore_not_found(next_content.status());
+    };
+    const auto find_marker = [&] {
+      if (version > 0) has_marker = has_log(root_url_);
+      return has_marker.status();
+    };
+    const auto read_head_entry = [&] {
+      if (version == 0) return Status();
+      head_content = read_metadata_file(get_entry_url(root_url_, version - 1));
+      return storage::ignore_not_found(head_content.status());
+    };
+    const auto read_head_receipts = [&]() -> Status {
+      if (version == 0 || !is_s3_url(root_url_)) return {};
+      RS_ASSIGN_OR_RETURN(receipts, read_receipts(root_url_, version - 1));
+      return {};
+    };
+    RS_RETURN_IF_ERROR(
+        run_metadata_steps(root_url_, {replay_known_entries, search_block, read_next_entry,
+                                       find_marker, read_head_entry, read_head_receipts}));
+    if (next_content.ok() || last_version >= version) {
+      version = std::max(version, last_version.value_or(0)) + 1;
+      continue;
+    }
+    if (version == 0) return {};
+    // The next entry is absent beneath a lost mount too. Entry 0 is the root's marker, and the
+    // newest entry shows that the log is still the one that `snapshot` was read from.
+    if (!*has_marker) RS_RETURN_IF_ERROR(read_entry_file(0).status());
+    if (head_content.ok() && compute_entry_checksum(*head_content) == snapshot.entry_checksum()) {
+      return {};
+    }
+    return make_absent_root_error(root_url_, snapshot.settings().dataset_id());
   }
-  return snapshot.has_settings() ? check_root(snapshot) : Status();
 }
 
 // Checks the newest entry against the receipts, and makes it durable unless one shows that it is.
-Status Log::confirm_head(proto::DatasetSnapshot& snapshot) const {
+Status Log::confirm_head(proto::DatasetSnapshot& snapshot,
+                         std::optional<std::vector<Receipt>> receipts) const {
   const uint64_t version = snapshot.version();
   const uint64_t entry_checksum = snapshot.entry_checksum();
-  RS_ASSIGN_OR_RETURN(const std::vector<Receipt> receipts, read_receipts(root_url_, version));
-  for (const Receipt& receipt : receipts) {
+  if (!receipts) {
+    RS_ASSIGN_OR_RETURN(receipts, read_receipts(root_url_, version));
+  }
+  for (const Receipt& receipt : *receipts) {
     const bool is_replaced = receipt.version == version &&
                              receipt.entry_checksum.value_or(entry_checksum) != entry_checksum;
     // Another writer may have appended that entry since.
-    if (receipt.version > snapshot.version()) RS_RETURN_IF_ERROR(advance_to_head(snapshot));
+    if (std::optional<std::vector<Receipt>> later; receipt.version > snapshot.version()) {
+      RS_RETURN_IF_ERROR(advance_to_head(snapshot, later));
+    }
     if (!is_replaced && receipt.version <= snapshot.version()) continue;
     return make_entry_error(StatusCode::kDataLoss, root_url_, receipt.version,
                             fmt::format("{}, as path={} shows",
@@ -230,10 +272,16 @@ Status Log::confirm_head(proto::DatasetSnapshot& snapshot) const {
                                                     : "it is missing, but was written",
                                         receipt.url));
   }
-  if (std::ranges::count(receipts, snapshot.version(), &Receipt::version) > 0) return {};
+  if (std::ranges::count(*receipts, snapshot.version(), &Receipt::version) > 0) return {};
   const Status status = storage_->sync_output(get_entry_url(root_url_, snapshot.version()));
   // A reader may lack the access, and a read-only file system has nothing to write.
   return absl::IsPermissionDenied(status) ? Status() : status;
+}
+
+Status Log::append_if_needed(const ChangeBuilder& build_changes) {
+  const Result<Changes> changes = build_changes(snapshot_);
+  RS_RETURN_IF_ERROR(keep_outage(changes.status()));
+  return changes.ok() && changes->empty() ? Status() : append(build_changes);
 }
 
 Status Log::append(const ChangeBuilder& build_changes) {
@@ -312,12 +360,17 @@ Result<proto::DatasetSnapshot> Log::read_checkpoint(const Checkpoints& checkpoin
   for (auto next = checkpoints.rbegin(); next != checkpoints.rend(); ++next) {
     const auto& [version, suffix] = *next;
     if (version == 0 || version > max_version) continue;
-    const Result<std::string> entry_content = read_metadata_file(get_entry_url(root_url_, version));
-    if (absl::IsNotFound(entry_content.status())) continue;
-    RS_RETURN_IF_ERROR(entry_content.status());
-    const Result<std::string> content =
-        read_checked_file(get_checkpoint_url(root_url_, version, suffix));
-    RS_RETURN_IF_ERROR(keep_outage(content.status()));
+    const std::string entry_url = get_entry_url(root_url_, version);
+    const std::string url = get_checkpoint_url(root_url_, version, suffix);
+    Result<std::string> entry_content;
+    Result<std::string> content;
+    RS_RETURN_IF_ERROR(run_metadata_steps(
+        root_url_, {[&] {
+                      return storage::ignore_not_found(
+                          (entry_content = read_metadata_file(entry_url)).status());
+                    },
+                    [&] { return keep_outage((content = read_checked_file(url)).status()); }}));
+    if (!entry_content.ok()) continue;
     proto::DatasetSnapshot snapshot;
     if (content.ok() && snapshot.ParseFromString(*content) &&
         snapshot.entry_checksum() == compute_entry_checksum(*entry_content)) {
@@ -368,18 +421,6 @@ Status Log::replay_entries(proto::DatasetSnapshot& snapshot, uint64_t last_versi
     }
   }
   return {};
-}
-
-// The next entry is absent beneath a lost mount too. Entry 0 is the root's marker, and the newest
-// entry shows that the log is still the one that `snapshot` was read from.
-Status Log::check_root(const proto::DatasetSnapshot& snapshot) const {
-  RS_ASSIGN_OR_RETURN(const bool has_marker, has_log(root_url_));
-  if (!has_marker) RS_RETURN_IF_ERROR(read_entry_file(0).status());
-  const Result<std::string> content =
-      read_metadata_file(get_entry_url(root_url_, snapshot.version()));
-  RS_RETURN_IF_ERROR(storage::ignore_not_found(content.status()));
-  if (content.ok() && compute_entry_checksum(*content) == snapshot.entry_checksum()) return {};
-  return make_absent_root_error(root_url_, snapshot.settings().dataset_id());
 }
 
 // Returns false if another writer has created the next version.

@@ -7,10 +7,12 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "dataset/receipts.h"
 #include "proto/dataset.pb.h"
 #include "storage/output_storage.h"
 
@@ -40,7 +42,8 @@ class Log {
   // The newest version that this object has read. refresh and append invalidate its members.
   const proto::DatasetSnapshot& get_snapshot() const { return snapshot_; }
 
-  // Reads the entries that were appended since.
+  // Reads the entries that were appended since. On a store that takes one round trip if there are
+  // none, and includes the checks of `open`.
   Status refresh();
 
   // Durably appends the changes of `build_changes` as one entry, directly after the snapshot that
@@ -50,6 +53,10 @@ class Log {
   // points dataset.before_KIND and dataset.after_KIND, such as dataset.after_claim, are named after
   // the entry's last change.
   Status append(const ChangeBuilder& build_changes);
+
+  // As append, but reads no later entry if get_snapshot needs no changes. For a log that was just
+  // read.
+  Status append_if_needed(const ChangeBuilder& build_changes);
 
   // Returns kInvalidArgument if `version` is after that of get_snapshot.
   Result<proto::DatasetSnapshot> read_snapshot(uint64_t version) const;
@@ -73,9 +80,10 @@ class Log {
   Status write_checkpoint();
   Status replay_entries(proto::DatasetSnapshot& snapshot, uint64_t last_version,
                         const EntryVisitor& visit_entry = {}) const;
-  Status advance_to_head(proto::DatasetSnapshot& snapshot) const;
-  Status confirm_head(proto::DatasetSnapshot& snapshot) const;
-  Status check_root(const proto::DatasetSnapshot& snapshot) const;
+  Status advance_to_head(proto::DatasetSnapshot& snapshot,
+                         std::optional<std::vector<Receipt>>& receipts) const;
+  Status confirm_head(proto::DatasetSnapshot& snapshot,
+                      std::optional<std::vector<Receipt>> receipts) const;
   Result<bool> try_append(Changes changes);
 
   std::string root_url_;

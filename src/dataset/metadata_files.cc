@@ -1,5 +1,9 @@
 #include "dataset/metadata_files.h"
 
+#include <algorithm>
+#include <vector>
+
+#include "base/parallel.h"
 #include "dataset/log.h"
 #include "sort/byte_hash.h"
 #include "storage/gateway_reply.h"
@@ -59,6 +63,45 @@ Result<std::string> read_checked_file(const std::string& url) {
   }
   content.resize(size_bytes);
   return content;
+}
+
+Status run_metadata_steps(const std::string& root_url,
+                          std::initializer_list<std::function<Status()>> steps) {
+  if (is_s3_url(root_url)) return run_concurrently(steps);
+  for (const auto& step : steps) RS_RETURN_IF_ERROR(step());
+  return {};
+}
+
+void MetadataReader::expect_file(std::string url, uint64_t estimated_bytes) {
+  if (is_s3_url(url)) expected_files_.emplace_back(std::move(url), estimated_bytes);
+}
+
+Result<std::string> MetadataReader::read_file(const std::string& url) {
+  // The indexes, tables and range samples of a month fit in one round.
+  constexpr size_t kMaxFileCount = 6 * kStorageConcurrency;
+  constexpr uint64_t kMaxBytes = 128 * kMiB;
+  if (auto entry = contents_by_url_.extract(url)) return std::move(entry.mapped());
+  const auto first =
+      std::ranges::find(expected_files_, url, &std::pair<std::string, uint64_t>::first);
+  if (first == expected_files_.end()) return read_checked_file(url);
+  expected_files_.erase(expected_files_.begin(), first);
+  std::vector<std::string> urls;
+  for (uint64_t size_bytes = 0; !expected_files_.empty() && urls.size() < kMaxFileCount;
+       expected_files_.pop_front()) {
+    size_bytes += expected_files_.front().second;
+    if (size_bytes > kMaxBytes && !urls.empty()) break;
+    urls.push_back(std::move(expected_files_.front().first));
+  }
+  contents_by_url_.clear();
+  std::vector<Result<std::string>> contents(urls.size());
+  RS_RETURN_IF_ERROR(run_in_parallel(urls.size(), urls.size(), [&](size_t index, size_t) {
+    contents[index] = read_checked_file(urls[index]);
+    return keep_outage(contents[index].status());
+  }));
+  for (size_t index = 1; index < urls.size(); ++index) {
+    contents_by_url_.emplace(std::move(urls[index]), std::move(contents[index]));
+  }
+  return std::move(contents[0]);
 }
 
 }  // namespace rangesort::dataset

@@ -58,6 +58,9 @@ class SourceLookup {
     for (const proto::Partition* const partition : list_ordered_partitions(view.snapshot)) {
       add_partition(*partition);
     }
+    for (const proto::Partition* const partition : shared_partitions_) {
+      expect_table_files(view.root_url, *partition, TableFile::kChecksumIndex, reader_);
+    }
     for (const SourceKey& key : options.withdrawn_sources) states_[key] = State::kWithdrawn;
     for (const SourceKey& key : options.ignored_sources) states_[key] = State::kRestored;
   }
@@ -71,6 +74,23 @@ class SourceLookup {
 
   bool is_live(const SourceKey& key) const {
     return get_state(key) == State::kLive || get_state(key) == State::kClaimed;
+  }
+
+  // Announces the files of find_overlapping_sources and find_overlapping_ranges.
+  void expect_overlap_files() {
+    for (const proto::Partition* const partition : near_partitions_) {
+      expect_table_files(view_.root_url, *partition, TableFile::kTable, reader_);
+    }
+    for (const proto::Partition* const partition : shared_partitions_) {
+      if (std::ranges::count(near_partitions_, partition) > 0) continue;
+      expect_table_files(view_.root_url, *partition, TableFile::kEndIndex, reader_);
+    }
+    if (options_.are_files_sorted) return;
+    for (const proto::Partition* const partition : near_partitions_) {
+      for (const proto::DatasetOutput& output : partition->outputs()) {
+        expect_range_samples(view_.root_url, output, reader_);
+      }
+    }
   }
 
   // Requires: the previous and the equal sources are known.
@@ -157,7 +177,8 @@ class SourceLookup {
     std::set<SourceKey> keys;
     for (const proto::Partition* const partition : shared_partitions_) {
       for (const std::string& table_id : view_.list_table_ids(*partition)) {
-        RS_ASSIGN_OR_RETURN(const auto checksums, read_checksum_index(view_.root_url, table_id));
+        RS_ASSIGN_OR_RETURN(const auto checksums,
+                            read_checksum_index(view_.root_url, table_id, &reader_));
         for (uint32_t index = 0; index < checksums.size(); ++index) {
           if (files_by_checksum.contains(checksums[index])) keys.emplace(table_id, index);
         }
@@ -195,9 +216,10 @@ class SourceLookup {
     for (const SourceKey& key : changed_keys_) rows.emplace_back(key, &result_.sources[key].row);
     provenance::CandidateFilter filter = make_candidate_filter(files);
     match_rows(rows, files);
-    for (const proto::Partition* const partition : list_near_partitions()) {
+    for (const proto::Partition* const partition : near_partitions_) {
       for (const std::string& table_id : view_.list_table_ids(*partition)) {
-        RS_ASSIGN_OR_RETURN(const auto table, read_source_table(view_.root_url, table_id));
+        RS_ASSIGN_OR_RETURN(const auto table,
+                            read_source_table(view_.root_url, table_id, &reader_));
         rows.clear();
         for (int index = 0; index < table.rows_size(); ++index) {
           SourceKey key(table_id, index);
@@ -228,9 +250,9 @@ class SourceLookup {
     provenance::CandidateFilter filter = make_candidate_filter(files);
     std::vector<proto::SourceFile> ranges;
     std::vector<const proto::DatasetOutput*> outputs;  // Of each of `ranges`.
-    for (const proto::Partition* const partition : list_near_partitions()) {
+    for (const proto::Partition* const partition : near_partitions_) {
       for (const proto::DatasetOutput& output : partition->outputs()) {
-        RS_ASSIGN_OR_RETURN(auto samples, read_range_samples(view_.root_url, output));
+        RS_ASSIGN_OR_RETURN(auto samples, read_range_samples(view_.root_url, output, reader_));
         for (proto::SourceFile& sample : samples) {
           if (filter.may_match(sample)) ranges.push_back(std::move(sample));
         }
@@ -364,19 +386,8 @@ class SourceLookup {
              can_retract_by_index(view_.snapshot, view_.partition.name(), source.id)));
   }
 
-  std::span<const proto::Partition* const> list_near_partitions() const {
-    const std::span<const proto::Partition* const> partitions = shared_partitions_;
-    const size_t count = std::min(partitions.size(), kOverlapPartitionCount + 1);
-    const size_t own_index = std::ranges::count_if(partitions, [&](const proto::Partition* other) {
-      return std::is_lt(compare_partitions(*other, view_.partition));
-    });
-    const size_t first_index = own_index - std::min(own_index, count / 2);
-    return partitions.subspan(std::min(first_index, partitions.size() - count), count);
-  }
-
   Status match_distant_rows(std::span<FileFacts* const> files) {
-    const std::span<const proto::Partition* const> near_partitions = list_near_partitions();
-    if (near_partitions.size() == shared_partitions_.size()) return {};
+    if (near_partitions_.size() == shared_partitions_.size()) return {};
     absl::flat_hash_map<uint64_t, std::vector<SourceKey>> keys_by_checksum;
     for (const FileFacts* const facts : files) {
       const auto [head, tail] = provenance::compute_end_checksums(facts->file->digest());
@@ -384,9 +395,9 @@ class SourceLookup {
     }
     keys_by_checksum.erase(0);
     for (const proto::Partition* const partition : shared_partitions_) {
-      if (keys_by_checksum.empty() || std::ranges::count(near_partitions, partition) > 0) continue;
+      if (keys_by_checksum.empty() || std::ranges::count(near_partitions_, partition) > 0) continue;
       for (const std::string& table_id : view_.list_table_ids(*partition)) {
-        RS_ASSIGN_OR_RETURN(const auto entries, read_end_index(view_.root_url, table_id));
+        RS_ASSIGN_OR_RETURN(const auto entries, read_end_index(view_.root_url, table_id, &reader_));
         for (uint32_t index = 0; index < entries.size(); ++index) {
           for (const uint64_t checksum : {entries[index].head, entries[index].tail}) {
             const auto candidates = keys_by_checksum.find(checksum);
@@ -472,6 +483,8 @@ class SourceLookup {
   const LookupOptions& options_;
   LookupResult result_;
   std::vector<const proto::Partition*> shared_partitions_;
+  const std::vector<const proto::Partition*> near_partitions_ = list_near_partitions(view_);
+  MetadataReader reader_;
   absl::flat_hash_map<std::string, const proto::Partition*> partitions_by_table_;
   absl::flat_hash_map<SourceKey, State> states_;  // Of the sources that are or will be retracted.
   absl::flat_hash_set<std::string> claimed_table_ids_;
@@ -503,6 +516,19 @@ void mark_orphaned_files(const PartitionView& view, std::span<FileFacts> files) 
 
 }  // namespace
 
+std::vector<const proto::Partition*> list_near_partitions(const PartitionView& view) {
+  std::vector<const proto::Partition*> partitions = list_ordered_partitions(view.snapshot);
+  std::erase_if(partitions, [&](const auto* other) { return !view.compares_sources(*other); });
+  const size_t count = std::min(partitions.size(), kOverlapPartitionCount + 1);
+  const size_t own_index = std::ranges::count_if(partitions, [&](const proto::Partition* other) {
+    return std::is_lt(compare_partitions(*other, view.partition));
+  });
+  const size_t first_index = own_index - std::min(own_index, count / 2);
+  const auto near =
+      std::span(partitions).subspan(std::min(first_index, partitions.size() - count), count);
+  return {near.begin(), near.end()};
+}
+
 Result<LookupResult> look_up_sources(const PartitionView& view, const proto::JobRequest& request,
                                      std::span<const proto::SourceFile> files,
                                      const LookupOptions& options) {
@@ -518,6 +544,7 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
   }
   mark_orphaned_files(view, result.files);
   RS_RETURN_IF_ERROR(lookup.find_previous_sources(request.stable() && !options.are_files_sorted));
+  lookup.expect_overlap_files();
   RS_RETURN_IF_ERROR(lookup.find_equal_sources());
   RS_RETURN_IF_ERROR(lookup.find_overlapping_sources());
   RS_RETURN_IF_ERROR(lookup.find_overlapping_ranges());

@@ -67,6 +67,9 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
                                      std::span<const proto::SourceFile> files,
                                      const LookupOptions& options);
 
+// Returns the partitions in which look_up_sources finds overlapping sources and ranges.
+std::vector<const proto::Partition*> list_near_partitions(const PartitionView& view);
+
 // Returns for each of `files` whether a committed source has its content.
 Result<std::vector<bool>> find_committed_content(const PartitionView& view,
                                                  std::span<const proto::SourceFile> files);

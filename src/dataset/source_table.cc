@@ -118,12 +118,17 @@ Status write_index(const std::string& url, const std::vector<Entry>& entries) {
       url, {reinterpret_cast<const char*>(entries.data()), entries.size() * sizeof(Entry)});
 }
 
+Result<std::string> read_table_file(const std::string& url, MetadataReader* reader) {
+  return reader != nullptr ? reader->read_file(url) : read_checked_file(url);
+}
+
 template <typename Entry>
 Result<std::vector<Entry>> read_index(const std::string& root_url, const std::string& table_id,
-                                      std::string_view suffix,
+                                      std::string_view suffix, MetadataReader* reader,
                                       std::vector<Entry> (*make_index)(const proto::SourceTable&,
                                                                        const std::string&)) {
-  const Result<std::string> content = read_checked_file(get_table_url(root_url, table_id, suffix));
+  const Result<std::string> content =
+      read_table_file(get_table_url(root_url, table_id, suffix), reader);
   if (absl::IsNotFound(content.status()) || absl::IsDataLoss(content.status())) {
     RS_ASSIGN_OR_RETURN(const proto::SourceTable table, read_source_table(root_url, table_id));
     std::vector<Entry> entries = make_index(table, table_id);
@@ -171,22 +176,23 @@ Result<proto::SourceTableInfo> write_source_table(const std::string& root_url,
     }
   }
   const std::string& table_id = info.table_id();
-  RS_RETURN_IF_ERROR(write_index(get_table_url(root_url, table_id, kChecksumIndexSuffix),
-                                 make_checksum_index(table, table_id)));
-  RS_RETURN_IF_ERROR(write_index(get_table_url(root_url, table_id, kUrlIndexSuffix),
-                                 make_url_index(table, table_id)));
+  const std::vector<uint64_t> checksum_index = make_checksum_index(table, table_id);
+  const std::vector<UrlIndexEntry> url_index = make_url_index(table, table_id);
   std::string content;
   content.reserve(table.ByteSizeLong() + kFileChecksumBytes);
   serialize_in_parts(table, /*frees_rows=*/true, [&](const std::string& part) { content += part; });
-  RS_RETURN_IF_ERROR(
-      write_checked_file(get_table_url(root_url, table_id, kTableSuffix), std::move(content)));
+  const auto get_url = [&](auto suffix) { return get_table_url(root_url, table_id, suffix); };
+  RS_RETURN_IF_ERROR(run_metadata_steps(
+      root_url, {[&] { return write_index(get_url(kChecksumIndexSuffix), checksum_index); },
+                 [&] { return write_index(get_url(kUrlIndexSuffix), url_index); },
+                 [&] { return write_checked_file(get_url(kTableSuffix), std::move(content)); }}));
   return info;
 }
 
 Result<proto::SourceTable> read_source_table(const std::string& root_url,
-                                             const std::string& table_id) {
+                                             const std::string& table_id, MetadataReader* reader) {
   const std::string url = get_table_url(root_url, table_id, kTableSuffix);
-  const Result<std::string> content = read_checked_file(url);
+  const Result<std::string> content = read_table_file(url, reader);
   const bool is_missing = absl::IsNotFound(content.status());
   if (!is_missing && !absl::IsDataLoss(content.status())) RS_RETURN_IF_ERROR(content.status());
   proto::SourceTable table;
@@ -204,13 +210,15 @@ Result<proto::SourceTable> read_source_table(const std::string& root_url,
 }
 
 Result<std::vector<uint64_t>> read_checksum_index(const std::string& root_url,
-                                                  const std::string& table_id) {
-  return read_index(root_url, table_id, kChecksumIndexSuffix, make_checksum_index);
+                                                  const std::string& table_id,
+                                                  MetadataReader* reader) {
+  return read_index(root_url, table_id, kChecksumIndexSuffix, reader, make_checksum_index);
 }
 
 Result<std::vector<UrlIndexEntry>> read_url_index(const std::string& root_url,
-                                                  const std::string& table_id) {
-  return read_index(root_url, table_id, kUrlIndexSuffix, make_url_index);
+                                                  const std::string& table_id,
+                                                  MetadataReader* reader) {
+  return read_index(root_url, table_id, kUrlIndexSuffix, reader, make_url_index);
 }
 
 std::vector<std::string> list_index_urls(const std::string& root_url,
@@ -226,8 +234,27 @@ std::vector<std::string> list_index_urls(const std::string& root_url,
 }
 
 Result<std::vector<provenance::EndChecksums>> read_end_index(const std::string& root_url,
-                                                             const std::string& table_id) {
-  return read_index(root_url, table_id, kEndIndexSuffix, make_end_index);
+                                                             const std::string& table_id,
+                                                             MetadataReader* reader) {
+  return read_index(root_url, table_id, kEndIndexSuffix, reader, make_end_index);
+}
+
+void expect_table_files(const std::string& root_url, const proto::Partition& partition,
+                        TableFile kind, MetadataReader& reader) {
+  // The suffix and the size of a row, by TableFile.
+  constexpr std::pair<std::string_view, uint64_t> kFiles[] = {
+      {kTableSuffix, 2 * kKiB},
+      {kChecksumIndexSuffix, sizeof(uint64_t)},
+      {kUrlIndexSuffix, sizeof(UrlIndexEntry)},
+      {kEndIndexSuffix, sizeof(provenance::EndChecksums)}};
+  const auto& [suffix, row_bytes] = kFiles[static_cast<size_t>(kind)];
+  for (const proto::SourceTableInfo& table : partition.tables()) {
+    // Large files have extra samples, of about this size in all.
+    const uint64_t extra_bytes =
+        kind == TableFile::kTable ? std::min(table.totals().record_count(), 12 * kMiB) : 0;
+    reader.expect_file(get_table_url(root_url, table.table_id(), suffix),
+                       row_bytes * table.row_count() + extra_bytes);
+  }
 }
 
 }  // namespace rangesort::dataset

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "dataset/metadata_files.h"
 #include "proto/dataset.pb.h"
 #include "provenance/overlap.h"
 
@@ -40,20 +41,29 @@ Result<proto::SourceTableInfo> write_source_table(const std::string& root_url,
                                                   proto::SourceTable table);
 
 Result<proto::SourceTable> read_source_table(const std::string& root_url,
-                                             const std::string& table_id);
+                                             const std::string& table_id,
+                                             MetadataReader* reader = nullptr);
 
 // Returns each row's digest.checksum, or 0 for an alias.
 Result<std::vector<uint64_t>> read_checksum_index(const std::string& root_url,
-                                                  const std::string& table_id);
+                                                  const std::string& table_id,
+                                                  MetadataReader* reader = nullptr);
 
 // Returns one entry for each row.
 Result<std::vector<UrlIndexEntry>> read_url_index(const std::string& root_url,
-                                                  const std::string& table_id);
+                                                  const std::string& table_id,
+                                                  MetadataReader* reader = nullptr);
 
 // Returns one entry for each row, which is empty for an alias. Only a table that is beyond the
 // search for overlaps needs this index, so its first reader writes it, if it may.
 Result<std::vector<provenance::EndChecksums>> read_end_index(const std::string& root_url,
-                                                             const std::string& table_id);
+                                                             const std::string& table_id,
+                                                             MetadataReader* reader = nullptr);
+
+// Lets `reader` request that file of each table of `partition` early.
+enum class TableFile : uint8_t { kTable, kChecksumIndex, kUrlIndex, kEndIndex };
+void expect_table_files(const std::string& root_url, const proto::Partition& partition,
+                        TableFile kind, MetadataReader& reader);
 
 // Equal for the copies of a file, also with other line ends. `content` is a ContentDigest or a
 // ScanSummary.

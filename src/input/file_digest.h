@@ -1,13 +1,11 @@
 // Reads input files on the coordinator, in bounded memory, to compare them with recorded digests.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <stop_token>
 #include <vector>
 
-#include "base/sizes.h"
 #include "base/status.h"
 #include "proto/job.pb.h"
 #include "provenance/content_digest.h"
@@ -34,12 +32,10 @@ Result<proto::SourceFile> read_text_source(const proto::InputFile& file,
 // As digest_files, for as many first records as the overlap rule needs to find a file that starts
 // alike. That takes one small request for each file.
 inline Result<std::vector<Result<proto::SourceFile>>> sample_files(
-    std::span<const proto::InputFile> files, const proto::RecordFormat& format) {
-  const uint32_t record_size = format.record_size();
-  constexpr uint64_t kSampleBytes = 64 * kKiB;
-  const uint64_t record_count =
-      std::max<uint64_t>(kSampleBytes / record_size, provenance::kHeadRecordCount);
-  return digest_files(files, format, record_count * record_size, {});
+    std::span<const proto::InputFile> files, const proto::RecordFormat& format,
+    const std::stop_token& stop_token = {}) {
+  return digest_files(files, format, provenance::get_head_sample_bytes(format.record_size()),
+                      stop_token);
 }
 
 }  // namespace rangesort::input

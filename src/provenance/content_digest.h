@@ -35,6 +35,13 @@ inline constexpr uint32_t kSegmentsPerDoubling = 8;
 // Two files that end alike have one checksum of this many last records.
 inline constexpr int kTailRecordCount = 16;
 
+// Returns the size of as many first records as the overlap rule needs to find a file that starts
+// alike.
+inline uint64_t get_head_sample_bytes(uint32_t record_size) {
+  constexpr uint64_t kSampleBytes = uint64_t{64} << 10;
+  return std::max<uint64_t>(kSampleBytes / record_size, kHeadRecordCount) * record_size;
+}
+
 inline std::span<const uint32_t> make_span(
     const google::protobuf::RepeatedField<uint32_t>& hashes) {
   return {hashes.data(), static_cast<size_t>(hashes.size())};
@@ -82,8 +89,8 @@ class TextDigester {
 
   uint64_t hash_without_quotes(std::string_view record);
 
-  const bool starts_file_;
-  const bool has_quoted_fields_;
+  bool starts_file_;
+  bool has_quoted_fields_;
   std::string unquoted_record_;  // A workspace.
   proto::ContentDigest digest_;
   std::array<uint32_t, kTailRecordCount> tail_hashes_{};  // By record_count, cyclically.

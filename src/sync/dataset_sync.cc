@@ -131,7 +131,11 @@ class DatasetSync {
       return {};
     }
     RS_ASSIGN_OR_RETURN(const dataset::AdoptionOptions adoption, make_adoption_options());
-    RS_ASSIGN_OR_RETURN(log_, dataset::adopt_outputs(options_.root_url, adoption));
+    if (log_) {
+      RS_RETURN_IF_ERROR(dataset::adopt_new_outputs(*log_, adoption));
+    } else {
+      RS_ASSIGN_OR_RETURN(log_, dataset::adopt_outputs(options_.root_url, adoption));
+    }
     RS_RETURN_IF_ERROR(record_keys());
     if (options_.night && !options_.name_template.empty()) RS_RETURN_IF_ERROR(record_first_night());
     planned_snapshot_ = log_->get_snapshot();
@@ -141,7 +145,7 @@ class DatasetSync {
 
   // Adopted partitions have no keys, and neither have those of release 2.0.
   Status record_keys() {
-    return log_->append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
+    return log_->append_if_needed([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
       RS_ASSIGN_OR_RETURN(const Series series, find_series(options_, head));
       return make_key_changes(head, series);
     });
@@ -171,7 +175,7 @@ class DatasetSync {
 
   // Later nights then sort this one, even if its command only prepares it or finds no input root.
   Status record_first_night() {
-    return log_->append([&](const proto::DatasetSnapshot& head) {
+    return log_->append_if_needed([&](const proto::DatasetSnapshot& head) {
       const auto is_in_series = [&](const std::string& name) {
         return match_partition_name(options_, name).has_value();
       };
@@ -303,7 +307,7 @@ class DatasetSync {
                                                                     : std::move(log));
     }
     planned_snapshot_ = {};
-    return log_->append([&](const proto::DatasetSnapshot& head) {
+    return log_->append_if_needed([&](const proto::DatasetSnapshot& head) {
       Changes changes(1);
       *changes[0].mutable_configure() = update_settings(head.settings());
       if (changes[0].configure().SerializeAsString() == head.settings().SerializeAsString()) {

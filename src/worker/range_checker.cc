@@ -68,6 +68,7 @@ Status RangeChecker::add_records(std::span<const std::byte> records,
     sampler.add_sample(index,
                        layout.get_normalized_key(&records[(index - first_index) * record_size]));
   }
+  if (state_.head_sampler) state_.head_sampler->add_records(records);
   add_record_bytes(records);
   return absl::OkStatus();
 }
@@ -98,6 +99,9 @@ Status RangeChecker::add_rows(std::span<const sort::Row> rows,
     if (next_record_offset_ >= state_.key_sampler.get_next_offset()) {
       state_.key_sampler.add_sample(next_record_offset_, sort::truncate_key(key));
     }
+    if (state_.head_sampler) {
+      state_.head_sampler->add_text_record(row.get_record(), next_record_offset_, header_bytes_);
+    }
     next_record_offset_ += row.get_record().size();
   }
   summary.mutable_last_key()->assign(sort::truncate_key(key));
@@ -120,6 +124,7 @@ Result<proto::RangeFile> RangeChecker::describe_file(storage::Storage& storage,
   proto::RangeFile file = state_.summary;
   file.set_url(url);
   *file.mutable_key_samples() = state_.key_sampler.get_samples();
+  if (state_.head_sampler) *file.mutable_head_sample() = state_.head_sampler->make_sample();
   RS_RETURN_IF_ERROR(output::stage_block_checksums(storage, state_.block_hasher, range_count, file,
                                                    format_.has_rows() ? &block_index_ : nullptr));
   return file;

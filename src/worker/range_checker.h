@@ -16,6 +16,7 @@
 #include "sort/record_format.h"
 #include "sort/row.h"
 #include "storage/storage.h"
+#include "worker/head_sampler.h"
 #include "worker/key_sampler.h"
 
 namespace rangesort::worker {
@@ -30,11 +31,17 @@ class RangeChecker {
     output::BlockHasher block_hasher;
     KeySampler key_sampler;
     uint64_t source_checksum = 0;  // As in SourceColumnFile.
+    std::optional<HeadSampler> head_sampler;
   };
 
   // `column`, which may be null, must outlive the checker.
   explicit RangeChecker(sort::RecordFormat format, uint32_t range_count = 1,
                         output::SourceColumnWriter* column = nullptr);
+
+  // Lets describe_file set head_sample. Requires: nothing has been added.
+  void sample_head(bool has_quoted_fields) {
+    state_.head_sampler.emplace(format_.get_unit_size(), has_quoted_fields);
+  }
 
   // Returns kDataLoss if a key is below its predecessor. Requires: `records` is not empty, and
   // with a column, `sources` has their indexes.

@@ -17,6 +17,7 @@
 #include "sort/record_merger.h"
 #include "sort/source_merger.h"
 #include "storage/storage.h"
+#include "text/text_schema.h"
 #include "worker/batch_planner.h"
 #include "worker/external_window.h"
 #include "worker/range_checker.h"
@@ -45,6 +46,10 @@ class RangeMerger {
         window_unit_size_(job.format.get_window_unit_size()),
         keeps_source_offsets_(column != nullptr && !job.format.has_rows()),
         checker_(job.format, task.range_count(), column) {
+    if (task.samples_head()) {
+      const Result<text::RecordSyntax> syntax = text::RecordSyntax::parse(task.format());
+      checker_.sample_head(syntax.ok() && syntax->format.has_quoted_fields());
+    }
     if (duplicate_rule) {
       deduplicator_ = std::make_unique<RangeDeduplicator>(*duplicate_rule, job.format, checker_,
                                                           resources.scratch, context);

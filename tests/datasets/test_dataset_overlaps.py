@@ -111,7 +111,7 @@ def test_unfinished_copy_of_a_range_stays_a_bad_file(nights, name, cut_bytes):
 
 def test_damaged_cache_of_range_samples_hides_no_copy(nights):
     records = sort_night_and_read_range(nights)
-    nights.sort_new_files(f"{DAYS[1]}/a.dat")
     [path] = [path for path in nights.storage.list_files("sorted") if path.endswith(".ranges")]
+    nights.sort_new_files(f"{DAYS[1]}/a.dat")
     nights.storage.write_file(path, nights.storage.read_file(path)[1:])
     check_copies_are_pending(nights, {f"{DAYS[0]}/cut.dat": records[:100]})

@@ -93,3 +93,41 @@ def test_directories_beside_a_large_output_are_listed_concurrently(cluster, prox
         "--input", cluster.storage.get_url("in"), "--output", cluster.storage.get_url("out"))
     assert json.loads(result.stdout)["record_count"] == len(paths)
     assert directory_listings.match_count == 2
+
+
+def read_range_samples(nights):
+    [path] = [path for path in nights.storage.list_files("sorted") if path.endswith(".ranges")]
+    return path, nights.storage.read_file(path)
+
+
+def test_seal_requests_no_range_of_the_previous_night(cluster, proxy):
+    nights = sort_two_nights(cluster)
+    nights.add_files(f"{DAYS[2]}/a.dat")
+    range_requests = count_requests(proxy, rf"^(HEAD|GET) \S*/({DAYS[0]}|{DAYS[1]})/\S*/part-")
+    nights.run_sync("--verify-bytes", 0)
+    assert range_requests.match_count == 0
+    nights.check_complete()
+
+
+@pytest.mark.parametrize("compression", ["none", "zstd"])
+@pytest.mark.parametrize("is_text", [False, True], ids=["records", "csv"])
+def test_reducers_take_the_samples_that_a_read_of_the_ranges_gives(cluster, proxy, is_text,
+                                                                   compression):
+    nights = Nights(cluster, "--ranges", 3, "--compression", compression)
+    arguments = ["id" if is_text and value == KEY else value
+                 for value in nights.get_sync_arguments("--verify-bytes", 0)]
+
+    def deliver_night(day):
+        if not is_text:
+            return nights.deliver_file(f"{day}/a.dat", make_scans(5000))
+        lines = (f'{index * 7919 % 1000},"{day}, {index}"\r\n' for index in range(1000))
+        nights.storage.write_file(f"scans/{day}/a.csv", ("id,note\r\n" + "".join(lines)).encode())
+
+    deliver_night(DAYS[0])
+    cluster.run_command(*arguments)
+    path, content = read_range_samples(nights)
+    nights.storage.delete_file(path)
+    deliver_night(DAYS[1])
+    head_requests = count_requests(proxy, rf"^HEAD \S*/{DAYS[0]}/\S*/part-")
+    cluster.run_command(*arguments)
+    assert (nights.storage.read_file(path), head_requests.match_count) == (content, 0)

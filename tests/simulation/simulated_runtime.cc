@@ -138,6 +138,8 @@ void input::describe_sorted_ranges(const proto::JobRequest& /*request*/,
     World::current->input.describe_sorted_files(selection.files);
 }
 
+dataset::LogCache& dataset::get_log_cache() { return World::current->log_cache; }
+
 Result<storage::OutputStorage*> storage::get_output_storage(std::string_view /*url*/) {
   return &World::current->coordinator_storage;
 }

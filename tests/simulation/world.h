@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/memory_layout.h"
+#include "dataset/log_cache.h"
 #include "dataset_checker.h"
 #include "event_loop.h"
 #include "input_checker.h"
@@ -75,6 +76,7 @@ struct World {
   ModelNetwork network{loop};
   storage::MemoryStorage storage;
   ModelStorage coordinator_storage{*this};
+  dataset::LogCache log_cache;  // Of all coordinators.
   ModelRunStorage run_storage{*this};
   ModelResource store{loop, kStoreBytesPerMs* static_cast<double>(shape.worker_count)};
   int64_t store_latency_ms = 10;  // Of a worker's request, before the store's slowdown.

@@ -74,6 +74,9 @@ TaskSet::Policy ReduceStage::create_policy() {
             if (external_files_) add_external_input(*task.mutable_reduce());
             if (job.request().has_deduplication()) {
               *task.mutable_reduce()->mutable_deduplication() = job.request().deduplication();
+            }
+            task.mutable_reduce()->set_samples_head(job.request().has_dataset());
+            if (job.request().has_deduplication() || job.request().has_dataset()) {
               *task.mutable_reduce()->mutable_format() = proto::make_record_format(job.request());
             }
           },
