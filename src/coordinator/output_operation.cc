@@ -8,6 +8,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_version.h"
+#include "base/parallel.h"
 #include "base/runtime.h"
 #include "base/units.h"
 #include "coordinator/dataset_calls.h"
@@ -226,18 +227,18 @@ Status check_uncovered_staging(const proto::JobRecord& job) {
 }
 
 OutputResult prepare_staging(storage::OutputStorage& storage, const proto::JobRecord& job) {
-  if (Status status = storage.prepare_directory(job.staging_url()); !status.ok()) {
-    return {.status = std::move(status)};
-  }
-  const bool probes_checksums = job.request().trusts_upload_checksums();
-  if (Status status =
-          probes_checksums ? storage.probe_upload_checksums(job.staging_url()) : Status();
-      !status.ok()) {
-    return {.status = std::move(status)};
-  }
-  Result<proto::RetainedFiles> retained = output::find_unlogged_publications(storage, job);
-  if (!retained.ok()) return {.status = retained.status()};
-  return {.retained_files = *std::move(retained), .has_probed_checksums = probes_checksums};
+  OutputResult result{.has_probed_checksums = job.request().trusts_upload_checksums()};
+  const auto prepare_directory = [&]() -> Status {
+    RS_RETURN_IF_ERROR(storage.prepare_directory(job.staging_url()));
+    return result.has_probed_checksums ? storage.probe_upload_checksums(job.staging_url())
+                                       : Status();
+  };
+  const auto find_publications = [&]() -> Status {
+    RS_ASSIGN_OR_RETURN(result.retained_files, output::find_unlogged_publications(storage, job));
+    return {};
+  };
+  Status status = run_concurrently({prepare_directory, find_publications});
+  return status.ok() ? std::move(result) : OutputResult{.status = std::move(status)};
 }
 
 // Whether a staged file is as its reducer left it. `listed_files` are sorted by URL.
@@ -315,8 +316,14 @@ std::optional<std::vector<std::string>> list_unaccepted_urls(
 }
 
 OutputResult check_output(storage::OutputStorage& storage, const proto::JobRecord& job) {
+  std::vector<std::string_view> urls;
+  for (const auto& [index, file] : job.accepted_files()) {
+    urls.push_back(file.url());
+    if (file.has_block_checksums_url()) urls.push_back(file.block_checksums_url());
+    if (!file.sources().url().empty()) urls.push_back(file.sources().url());
+  }
   const Result<std::vector<storage::FileInfo>> files =
-      storage.list_staged_files(job.request().output_url(), job.staging_url());
+      storage.list_staged_files(job.request().output_url(), job.staging_url(), std::move(urls));
   if (absl::IsAlreadyExists(files.status())) return {.manifest = ManifestState::kForeign};
   if (!files.ok()) return {.status = files.status()};
   Result<std::vector<uint32_t>> damaged_indexes = find_damaged_ranges(storage, job, *files);
@@ -380,12 +387,33 @@ OutputResult publish_output(storage::OutputStorage& storage,
   return result;
 }
 
+// Returns the staged files of a published job, or at least those that its manifest does not list.
+// After the check that found `unaccepted_urls`, only the publication has created any.
+Result<std::vector<std::string>> list_staged_urls(storage::Storage& storage,
+                                                  const scheduler::OutputOperation& operation) {
+  std::vector<std::string_view> prefixes = {""};
+  if (operation.unaccepted_urls) prefixes = {storage::kManifestMarkerPrefix, "_"};
+  std::vector<std::vector<std::string>> listed_urls(prefixes.size());
+  RS_RETURN_IF_ERROR(run_in_parallel(prefixes.size(), prefixes.size(), [&](size_t index, size_t) {
+    const std::string prefix = storage::join_url(operation.job.staging_url(), prefixes[index]);
+    return storage.list_keys({prefix}, [&](storage::FileInfo file) {
+      listed_urls[index].push_back(std::move(file.url));
+      return true;
+    });
+  }));
+  std::vector<std::string> urls = operation.unaccepted_urls.value_or(std::vector<std::string>());
+  for (auto& listed : listed_urls) std::ranges::move(listed, std::back_inserter(urls));
+  return urls;
+}
+
 // The commit record decides what stays, because a user may have moved or replaced the manifest. A
 // manifest can only retain more: a log that was lost or restored from a backup lacks the record.
-// A dataset's log has every commit, so it overrides the record.
+// A dataset's log has every commit, so it overrides the record. `staged_urls` count only if
+// `manifest` is the job's only publication, since they may have been listed before it was read.
 OutputResult delete_unlisted_files(storage::OutputStorage& storage,
                                    const scheduler::OutputOperation& operation,
-                                   const std::optional<output::Manifest>& manifest) {
+                                   const std::optional<output::Manifest>& manifest,
+                                   std::optional<std::vector<std::string>> staged_urls) {
   const proto::JobRecord& job = operation.job;
   OutputResult result;
   if (manifest) result = confirm_manifest(storage, job, *manifest);
@@ -398,17 +426,19 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage,
   if (!is_committed && job.state() == proto::SUCCEEDED && proto::is_published_in_place(job)) {
     return result;
   }
+  const bool has_one_publication =
+      result.manifest == ManifestState::kPublished && job.publication_index() == 0;
+  if (!has_one_publication) staged_urls.reset();
   const Result<proto::RetainedFiles> unlogged = output::find_unlogged_publications(
       storage, job,
-      manifest ? storage::join_url(job.request().output_url(), manifest->input_list_path) : "");
+      manifest ? storage::join_url(job.request().output_url(), manifest->input_list_path) : "",
+      staged_urls ? &*staged_urls : nullptr);
   if (!unlogged.ok()) return {.status = unlogged.status()};
   retained_hashes.insert(unlogged->url_hashes().begin(), unlogged->url_hashes().end());
   // Each commit decision may write its own metadata files; only the manifest names the valid ones.
   bool retains_metadata =
       job.retains_metadata() || (is_committed && proto::is_published_in_place(job) &&
                                  result.manifest != ManifestState::kPublished);
-  const bool has_one_publication =
-      result.manifest == ManifestState::kPublished && job.publication_index() == 0;
   if (!has_one_publication && (retains_metadata || !retained_hashes.empty())) {
     const Result<bool> is_uncommitted = has_only_uncommitted_files(job, manifest);
     if (!is_uncommitted.ok()) return {.status = is_uncommitted.status()};
@@ -430,10 +460,9 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage,
     return retained_hashes.contains(proto::hash_committed_url(url)) ||
            (retains_metadata && storage::get_base_name(url).starts_with('_'));
   };
-  result.status =
-      operation.unaccepted_urls && has_one_publication
-          ? storage.delete_known_staging(job.staging_url(), *operation.unaccepted_urls, is_retained)
-          : storage.delete_staging(job.staging_url(), is_retained);
+  result.status = staged_urls
+                      ? storage.delete_known_staging(job.staging_url(), *staged_urls, is_retained)
+                      : storage.delete_staging(job.staging_url(), is_retained);
   return result;
 }
 
@@ -443,9 +472,21 @@ OutputResult clean_up_job(storage::OutputStorage& storage,
   const proto::JobRecord& job = operation.job;
   Status status = inject_fault("coordinator.cleanup");
   if (operation.aborts_transaction) status.Update(abort_transaction(job));
-  const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
-  if (!manifest.ok()) return {.status = manifest.status()};
-  OutputResult result = delete_unlisted_files(storage, operation, *manifest);
+  std::optional<output::Manifest> manifest;
+  std::optional<std::vector<std::string>> staged_urls;
+  const auto read_manifest = [&]() -> Status {
+    RS_ASSIGN_OR_RETURN(manifest, find_manifest(storage, job));
+    return {};
+  };
+  const auto list_staging = [&]() -> Status {
+    if (job.state() != proto::SUCCEEDED || !proto::is_published_in_place(job)) return {};
+    RS_ASSIGN_OR_RETURN(staged_urls, list_staged_urls(storage, operation));
+    return {};
+  };
+  if (Status error = run_concurrently({read_manifest, list_staging}); !error.ok()) {
+    return {.status = std::move(error)};
+  }
+  OutputResult result = delete_unlisted_files(storage, operation, manifest, std::move(staged_urls));
   result.status.Update(status);
   for (const std::string& url : proto::list_run_directory_urls(job)) {
     result.status.Update(storage::delete_run_directory(url));
@@ -470,6 +511,11 @@ OutputResult apply_operation(storage::OutputStorage& storage,
   const proto::JobRecord& job = operation.job;
   if (operation.kind == Kind::kListInput) return list_input(job);
   if (operation.kind == Kind::kClaim) return claim_input(job);
+  // The publisher starts with a new listing then, which also shows a manifest.
+  if (operation.kind == Kind::kPublish && proto::is_published_in_place(job) &&
+      get_steady_time() > operation.listing_expiry_time.value_or(SteadyTime::max())) {
+    return publish_output(storage, operation, epoch_id, now_unix_ms);
+  }
   if (operation.kind == Kind::kPrepare && proto::has_lost_decided_range(job)) {
     const Status status = storage.stop_publishers(job.staging_url());
     if (!status.ok()) return {.status = status};

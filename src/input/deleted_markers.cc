@@ -70,20 +70,21 @@ Result<std::set<std::string>> find_deleted_markers(const proto::InputOptions& op
   return urls;
 }
 
-Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& expansion) {
+bool may_have_markers(const UrlExpansion& expansion) {
   const auto has_extension = [](const proto::InputFile& file) {
     return classify_file(file) == NameKind::kData && !get_extension(file.url()).empty();
   };
-  if (std::ranges::none_of(expansion.files, has_extension)) return {};
-  RS_ASSIGN_OR_RETURN(const auto urls, find_deleted_markers(options, expansion.listed_prefixes));
-  for (const std::string& url : urls) {
+  return !expansion.listed_prefixes.empty() && std::ranges::any_of(expansion.files, has_extension);
+}
+
+void refuse_deleted_markers(const std::set<std::string>& marker_urls, UrlExpansion& expansion) {
+  for (const std::string& url : marker_urls) {
     expansion.omissions.add_refusal(
         url,
         "this deleted object may mark a prefix, whose objects MinIO does not list while a version "
         "of it remains; delete all its versions and delete markers, or if nothing is below it, "
         "skip it with --exclude");
   }
-  return {};
 }
 
 Result<std::vector<std::string>> find_hidden_outputs(const std::string& glob,

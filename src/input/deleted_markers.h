@@ -17,9 +17,12 @@ namespace rangesort::input {
 Result<std::set<std::string>> find_deleted_markers(const proto::InputOptions& options,
                                                    std::span<const ListedPrefix> prefixes);
 
-// Adds an omission for each deleted object without an extension in the listed prefixes, if the data
-// files have one. Errors mean that the listing is incomplete.
-Status refuse_deleted_markers(const proto::InputOptions& options, UrlExpansion& expansion);
+// Returns whether `expansion` has listed a prefix and has a data file with an extension, so that an
+// object without one probably marks a prefix.
+bool may_have_markers(const UrlExpansion& expansion);
+
+// Adds an omission for each result of find_deleted_markers.
+void refuse_deleted_markers(const std::set<std::string>& marker_urls, UrlExpansion& expansion);
 
 // Returns the outputs that match `glob`, but that a present or deleted object hides from its
 // `expansion`. Their manifests can still be opened.

@@ -7,8 +7,10 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "input/file_names.h"
 #include "output/input_list.h"
 #include "output/sources.h"
+#include "storage/parallel_listing.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -92,15 +94,27 @@ class S3Reader final : public DirectoryReader {
   // The prefix comes first: a policy for `scans/*` denies every request for the key `scans`.
   Result<Entries> find_entries(const std::string& url) override {
     const bool is_listed = is_cached(url);
-    const Result<Keys> keys = get_keys(url + '/');
+    Result<Keys> keys;
+    std::optional<Result<storage::FileInfo>> listed_object;
+    const auto list_prefix = [&] { return keep_outage((keys = get_keys(url + '/')).status()); };
+    const auto list_object = [&] {
+      listed_object = find_listed_object(url);
+      return Status();
+    };
+    // Only a prefix needs the second listing, and most names with an extension are files.
+    const bool may_be_prefix = !is_listed && get_extension(url).empty();
+    RS_RETURN_IF_ERROR(may_be_prefix ? run_concurrently({list_prefix, list_object})
+                                     : list_prefix());
     if (!keys.ok() && !absl::IsPermissionDenied(keys.status())) return keys.status();
     const bool is_directory = keys.ok() && !keys->empty();
     Result<storage::FileInfo> file = absl::NotFoundError(url);
     if (is_listed) {
       const Keys named_keys = *get_keys(url);
       if (!named_keys.empty() && named_keys.front().url == url) file = named_keys.front();
+    } else if (is_directory) {
+      file = listed_object ? *std::move(listed_object) : find_listed_object(url);
     } else {
-      file = is_directory ? find_listed_object(url) : storage_.get_file_info(url);
+      file = storage_.get_file_info(url);
     }
     if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
     // An empty object may only mark a prefix.
@@ -172,7 +186,12 @@ class S3Reader final : public DirectoryReader {
   // The result is valid until the next call with a prefix that is not cached.
   Result<Keys> get_keys(const std::string& prefix) {
     if (!is_cached(prefix)) {
-      RS_ASSIGN_OR_RETURN(cached_keys_, list_keys({prefix}));
+      RS_ASSIGN_OR_RETURN(auto keys,
+                          storage::try_list_in_parallel(storage_, prefix, budget_.get_page_ends()));
+      for (size_t index = 0; keys && index < keys->size(); ++index) {
+        RS_RETURN_IF_ERROR(budget_.add_entry((*keys)[index].url));
+      }
+      RS_ASSIGN_OR_RETURN(cached_keys_, keys ? *std::move(keys) : list_keys({prefix}));
       cached_prefix_ = prefix;
     }
     return select_keys(cached_keys_, prefix);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -24,8 +25,12 @@ using Entries = std::vector<Entry>;
 class ListingBudget {
  public:
   explicit ListingBudget(std::stop_token stop_token = {},
-                         const storage::ListingCacheGuard* cache_guard = nullptr)
-      : stop_token_(std::move(stop_token)), cache_guard_(cache_guard) {}
+                         const storage::ListingCacheGuard* cache_guard = nullptr,
+                         std::span<const std::string> page_ends = {})
+      : stop_token_(std::move(stop_token)), cache_guard_(cache_guard), page_ends_(page_ends) {}
+
+  // From storage::choose_page_ends, if an earlier listing has shown the files.
+  std::span<const std::string> get_page_ends() const { return page_ends_; }
 
   // Null if the listing may be as old as the caches of its mounts.
   const storage::ListingCacheGuard* get_cache_guard() const { return cache_guard_; }
@@ -38,6 +43,7 @@ class ListingBudget {
  private:
   const std::stop_token stop_token_;
   const storage::ListingCacheGuard* const cache_guard_;
+  const std::span<const std::string> page_ends_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 

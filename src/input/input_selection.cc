@@ -18,7 +18,9 @@
 #include "output/sources.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
+#include "proto/pinned_inputs.h"
 #include "storage/extents.h"
+#include "storage/parallel_listing.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -147,9 +149,12 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
   }
   const absl::flat_hash_set<std::string_view> prefix_urls(request.prefix_urls().begin(),
                                                           request.prefix_urls().end());
+  const proto::PinnedInputs pinned_inputs(*context.job);
+  const std::vector<std::string> page_ends = storage::choose_page_ends(
+      pinned_inputs.get_count(), [&](size_t index) { return pinned_inputs.get_file(index).url(); });
   std::vector<UrlExpansion> expansions;
   for (bool is_stale = true; is_stale;) {
-    ListingBudget budget(context.stop_token, context.cache_guard);
+    ListingBudget budget(context.stop_token, context.cache_guard, page_ends);
     expansions = std::vector<UrlExpansion>(distinct_urls.size());
     const Status status = run_in_parallel(
         expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
@@ -279,11 +284,21 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
                                     const ListingContext& context) {
   InputSelection selection;
   RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
-  RS_RETURN_IF_ERROR(apply_checksum_files(request, selection, context));
+  std::optional<std::set<std::string>> marker_urls;
+  const auto find_markers = [&]() -> Status {
+    RS_ASSIGN_OR_RETURN(marker_urls,
+                        find_deleted_markers(request.input_options(), selection.listed_prefixes));
+    return {};
+  };
+  const auto apply_checksums = [&] { return apply_checksum_files(request, selection, context); };
+  RS_RETURN_IF_ERROR(may_have_markers(selection) ? run_concurrently({apply_checksums, find_markers})
+                                                 : apply_checksums());
+  // A checksum file may have added absent files.
+  if (!marker_urls && may_have_markers(selection)) RS_RETURN_IF_ERROR(find_markers());
   check_description_files(request, selection);
   RS_RETURN_IF_ERROR(check_uncovered_directories(*context.job, selection.files));
   refuse_possible_prefixes(selection);
-  RS_RETURN_IF_ERROR(refuse_deleted_markers(request.input_options(), selection));
+  if (marker_urls) refuse_deleted_markers(*marker_urls, selection);
   RS_RETURN_IF_ERROR(apply_filter(context.filter_files, selection));
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), selection));
   RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, context));

@@ -190,20 +190,27 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   return publication;
 }
 
-Result<proto::RetainedFiles> find_unlogged_publications(storage::Storage& storage,
-                                                        const proto::JobRecord& job,
-                                                        const std::string& known_list_url) {
+Result<proto::RetainedFiles> find_unlogged_publications(
+    storage::Storage& storage, const proto::JobRecord& job, const std::string& known_list_url,
+    const std::vector<std::string>* listed_urls) {
   proto::RetainedFiles retained;
   if (!proto::is_published_in_place(job)) return retained;
   const uint32_t logged_count = job.publication_index() + (job.commit_decided() ? 1 : 0);
-  RS_RETURN_IF_ERROR(storage.list_keys(
-      {storage::join_url(job.staging_url(), kInputListStem)}, [&](const storage::FileInfo& file) {
-        const std::optional<uint32_t> index = parse_publication_index(file.url);
-        if (index && *index >= logged_count && file.url != known_list_url) {
-          retained.set_publication_index(std::max(retained.publication_index(), *index + 1));
-        }
-        return true;
-      }));
+  const std::string prefix = storage::join_url(job.staging_url(), kInputListStem);
+  const auto visit_url = [&](const std::string& url) {
+    if (!url.starts_with(prefix) || url == known_list_url) return true;
+    const std::optional<uint32_t> index = parse_publication_index(url);
+    if (index && *index >= logged_count) {
+      retained.set_publication_index(std::max(retained.publication_index(), *index + 1));
+    }
+    return true;
+  };
+  if (listed_urls != nullptr) {
+    std::ranges::for_each(*listed_urls, visit_url);
+  } else {
+    RS_RETURN_IF_ERROR(storage.list_keys(
+        {prefix}, [&](const storage::FileInfo& file) { return visit_url(file.url); }));
+  }
   if (retained.publication_index() == 0) return retained;
   RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
   for (const storage::FileInfo& file : files) {

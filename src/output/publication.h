@@ -22,10 +22,11 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
 // On S3 a manifest may have been moved, and a log that was restored from a backup lacks its commit.
 // The input list, which is staged before every manifest and named with job.publication_index, is
 // then the only trace. If there is such a list besides `known_list_url`, returns all staged files,
-// since any of them may be published.
-Result<proto::RetainedFiles> find_unlogged_publications(storage::Storage& storage,
-                                                        const proto::JobRecord& job,
-                                                        const std::string& known_list_url = {});
+// since any of them may be published. `listed_urls`, if not null, replace the listing of such
+// lists.
+Result<proto::RetainedFiles> find_unlogged_publications(
+    storage::Storage& storage, const proto::JobRecord& job, const std::string& known_list_url = {},
+    const std::vector<std::string>* listed_urls = nullptr);
 
 // Returns nullopt if `output_url` holds no manifest. Otherwise sets job_id, request, inputs,
 // input_bytes, the lists of files that the output lacks, input_warning, state, submit_unix_ms,

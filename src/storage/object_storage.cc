@@ -1,10 +1,10 @@
 #include "storage/object_storage.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "storage/parallel_listing.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
@@ -32,19 +32,32 @@ std::string ObjectStorage::get_published_path(const std::string& output_url,
 }
 
 Status ObjectStorage::check_output_unused(const std::string& output_url) {
-  return list_staged_files(output_url, join_url(output_url, kDataDirectoryName)).status();
+  return list_staged_files(output_url, join_url(output_url, kDataDirectoryName), {}).status();
 }
 
-Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(const std::string& output_url,
-                                                               const std::string& staging_url) {
-  Status status = get_file_info(output_url).status();
-  if (status.ok()) {
-    return make_storage_error(StatusCode::kInvalidArgument, output_url,
-                              "the output exists and is not a directory");
-  }
-  // A policy for OUTPUT/* does not cover the key OUTPUT, and nothing is written to that key.
-  if (!absl::IsNotFound(status) && !absl::IsPermissionDenied(status)) return status;
-  RS_ASSIGN_OR_RETURN(std::vector<FileInfo> files, list_files(output_url));
+Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(
+    const std::string& output_url, const std::string& staging_url,
+    std::vector<std::string_view> expected_urls) {
+  const auto check_no_object = [&]() -> Status {
+    const Status status = get_file_info(output_url).status();
+    if (status.ok()) {
+      return make_storage_error(StatusCode::kInvalidArgument, output_url,
+                                "the output exists and is not a directory");
+    }
+    // A policy for OUTPUT/* does not cover the key OUTPUT, and nothing is written to that key.
+    return absl::IsPermissionDenied(status) ? Status() : ignore_not_found(status);
+  };
+  std::vector<FileInfo> files;
+  const auto list_output = [&]() -> Status {
+    std::ranges::sort(expected_urls);
+    const std::vector<std::string> page_ends = choose_page_ends(
+        expected_urls.size(), [&](size_t index) { return std::string(expected_urls[index]); });
+    RS_ASSIGN_OR_RETURN(auto keys,
+                        try_list_in_parallel(*this, join_url(output_url, ""), page_ends));
+    RS_ASSIGN_OR_RETURN(files, keys ? *std::move(keys) : list_files(output_url));
+    return {};
+  };
+  RS_RETURN_IF_ERROR(run_concurrently({check_no_object, list_output}));
   const std::string data_url = join_url(output_url, kDataDirectoryName);
   for (const FileInfo& file : files) {
     if (is_below_url(file.url, data_url)) continue;
@@ -56,8 +69,11 @@ Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(const std::string
 }
 
 Status ObjectStorage::check_publishable(const PublishRequest& request) {
+  std::vector<std::string_view> urls;
+  urls.reserve(request.data_files.size());
+  for (const PublishRequest::DataFile& file : request.data_files) urls.push_back(file.staged_url);
   RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files,
-                      list_staged_files(request.output_url, request.staging_url));
+                      list_staged_files(request.output_url, request.staging_url, std::move(urls)));
   for (const PublishRequest::DataFile& file : request.data_files) {
     const auto listed = std::ranges::lower_bound(files, file.staged_url, {}, &FileInfo::url);
     if (listed != files.end() && listed->url == file.staged_url &&
@@ -79,22 +95,21 @@ Status ObjectStorage::publish(const PublishRequest& request) {
   }
   const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", request.output_url));
-  RS_RETURN_IF_ERROR(create_metadata_files(request.output_url, request.metadata_files));
-  RS_RETURN_IF_ERROR(inject_fault("publish.manifest", manifest_url));
-  RS_RETURN_IF_ERROR(create_manifest(manifest_url, request));
+  const auto create_metadata_file = [&](size_t index, size_t) {
+    const auto& [path, content] = request.metadata_files[index];
+    return ignore_already_exists(create_if_absent(join_url(request.output_url, path), content));
+  };
+  RS_RETURN_IF_ERROR(create_manifest(manifest_url, request, [&] {
+    return run_in_parallel(request.metadata_files.size(), kStorageConcurrency,
+                           create_metadata_file);
+  }));
   return inject_fault("publish.done", request.output_url);
 }
 
-Status ObjectStorage::create_metadata_files(const std::string& output_url,
-                                            std::span<const PublishRequest::MetadataFile> files) {
-  for (const auto& [path, content] : files) {
-    RS_RETURN_IF_ERROR(
-        ignore_already_exists(create_if_absent(join_url(output_url, path), content)));
-  }
-  return {};
-}
-
-Status ObjectStorage::create_manifest(const std::string& url, const PublishRequest& request) {
+Status ObjectStorage::create_manifest(const std::string& url, const PublishRequest& request,
+                                      const std::function<Status()>& create_metadata) {
+  RS_RETURN_IF_ERROR(create_metadata());
+  RS_RETURN_IF_ERROR(inject_fault("publish.manifest", url));
   // A successor's manifest stops a stale publisher only until a user deletes the output.
   if (!request.data_files.empty()) {
     RS_RETURN_IF_ERROR(get_file_info(request.data_files.front().staged_url).status());
@@ -127,16 +142,7 @@ Status ObjectStorage::delete_known_staging(const std::string& staging_url,
                                            const std::vector<std::string>& known_urls,
                                            const UrlPredicate& is_retained) {
   RS_RETURN_IF_ERROR(start_deletion(staging_url));
-  constexpr std::array<std::string_view, 2> kPrefixes = {kManifestMarkerPrefix, "_"};
-  std::array<std::vector<std::string>, kPrefixes.size()> listed_urls;
-  RS_RETURN_IF_ERROR(run_in_parallel(kPrefixes.size(), kPrefixes.size(), [&](size_t index, size_t) {
-    return list_keys({join_url(staging_url, kPrefixes[index])}, [&](FileInfo file) {
-      listed_urls[index].push_back(std::move(file.url));
-      return true;
-    });
-  }));
   std::vector<std::string> urls = known_urls;
-  for (auto& listed : listed_urls) std::ranges::move(listed, std::back_inserter(urls));
   std::ranges::sort(urls);
   urls.erase(std::unique(urls.begin(), urls.end()), urls.end());
   std::erase_if(urls, is_retained);

@@ -18,8 +18,9 @@ class ObjectStorage : public OutputStorage {
   std::string get_published_path(const std::string& output_url, const std::string& staged_url,
                                  const std::string& preferred_name) override;
   Status check_output_unused(const std::string& output_url) override;
-  Result<std::vector<FileInfo>> list_staged_files(const std::string& output_url,
-                                                  const std::string& staging_url) override;
+  Result<std::vector<FileInfo>> list_staged_files(
+      const std::string& output_url, const std::string& staging_url,
+      std::vector<std::string_view> expected_urls) override;
   Status publish(const PublishRequest& request) override;
   Status sync_output(const std::string& output_url) override;
   Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
@@ -40,11 +41,9 @@ class ObjectStorage : public OutputStorage {
  protected:
   static bool is_staging_url(const std::string& url);
 
-  virtual Status create_metadata_files(const std::string& output_url,
-                                       std::span<const PublishRequest::MetadataFile> files);
-
-  // The last step of publish.
-  virtual Status create_manifest(const std::string& url, const PublishRequest& request);
+  // The last step of publish. The manifest appears only once `create_metadata` has succeeded.
+  virtual Status create_manifest(const std::string& url, const PublishRequest& request,
+                                 const std::function<Status()>& create_metadata);
 
   // Deletes staged files, and the unfinished writes that they stand for.
   virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;

@@ -63,9 +63,11 @@ class OutputStorage : public Storage {
                               "the storage has no upload checksums");
   }
 
-  // Combines check_output_unused and list_files of `staging_url`. S3 needs one listing for both.
-  virtual Result<std::vector<FileInfo>> list_staged_files(const std::string& output_url,
-                                                          const std::string& staging_url) {
+  // Combines check_output_unused and list_files of `staging_url`. S3 needs one listing for both,
+  // which is faster if it knows the `expected_urls` of most staged files.
+  virtual Result<std::vector<FileInfo>> list_staged_files(
+      const std::string& output_url, const std::string& staging_url,
+      std::vector<std::string_view> /*expected_urls*/) {
     RS_RETURN_IF_ERROR(check_output_unused(output_url));
     return list_files(staging_url);
   }
@@ -95,7 +97,7 @@ class OutputStorage : public Storage {
   virtual Status delete_staging(const std::string& staging_url,
                                 const UrlPredicate& is_retained) = 0;
 
-  // As delete_staging, but it may consider only `known_urls` and the files that publish creates.
+  // As delete_staging, but it may consider only `known_urls`.
   virtual Status delete_known_staging(const std::string& staging_url,
                                       const std::vector<std::string>& /*known_urls*/,
                                       const UrlPredicate& is_retained) {

@@ -9,6 +9,7 @@
 
 #include "base/backoff.h"
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "base/sleep.h"
 #include "base/units.h"
 #include "storage/credential_sources.h"
@@ -381,15 +382,19 @@ Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
   const auto read_first_byte = [&](const std::string& url) {
     return send_attempt(inherit_options(make_first_byte_request(url), request), timeout).status();
   };
-  const auto check_objects = [&]() -> Status {
-    if (!request.required_url.empty()) {
-      Status status = read_first_byte(request.required_url);
-      // An empty object has no first byte.
-      if (!status.ok() && !absl::IsFailedPrecondition(status)) return status;
-    }
+  const auto check_required_object = [&]() -> Status {
+    const Status status = read_first_byte(request.required_url);
+    return absl::IsFailedPrecondition(status) ? Status() : status;  // An empty object has no byte.
+  };
+  const auto check_absent_object = [&]() -> Status {
     const Status status = read_first_byte(request.url);
     if (!status.ok()) return ignore_not_found(status);
     return make_storage_error(StatusCode::kFailedPrecondition, request.url, "exists");
+  };
+  const auto check_objects = [&] {
+    return request.required_url.empty()
+               ? check_absent_object()
+               : run_concurrently({check_required_object, check_absent_object});
   };
   const auto start_time = std::chrono::steady_clock::now();
   RS_RETURN_IF_ERROR(check_objects());

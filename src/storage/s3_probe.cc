@@ -1,5 +1,6 @@
 #include "storage/s3_probe.h"
 
+#include "base/parallel.h"
 #include "base/random_id.h"
 #include "storage/s3_put.h"
 #include "storage/s3_upload.h"
@@ -11,23 +12,20 @@ namespace {
 
 constexpr std::string_view kProbeContent = "rangesort probe";
 
-Status check_streamed_put(S3Client& client, const std::string& url) {
-  const auto make_refusal = [&](const std::string& cause) {
-    return make_storage_error(StatusCode::kInvalidArgument, get_parent_url(url),
-                              "the store does not decode a PUT in the aws-chunked encoding with a "
-                              "trailing checksum, which every upload uses: {}",
-                              cause);
-  };
-  const FileSegment empty_segment;
-  StreamedBody body(std::as_bytes(std::span(kProbeContent)), empty_segment, {});
-  Status status = client.send_request(body.make_put_request(url)).status();
-  if (absl::IsUnimplemented(status)) return make_refusal(get_message(status));
-  RS_RETURN_IF_ERROR(status);
+Status make_encoding_refusal(const std::string& url, const std::string& cause) {
+  return make_storage_error(StatusCode::kInvalidArgument, get_parent_url(url),
+                            "the store does not decode a PUT in the aws-chunked encoding with a "
+                            "trailing checksum, which every upload uses: {}",
+                            cause);
+}
+
+Status check_stored_content(S3Client& client, const std::string& url) {
   RS_ASSIGN_OR_RETURN(const S3Response stored,
                       client.send_request({.http = {.method = "GET"}, .url = url}));
   if (stored.http.body == kProbeContent) return {};
-  return make_refusal(fmt::format("it stored other content, of size_bytes={} for size_bytes={}",
-                                  stored.http.body_size_bytes, kProbeContent.size()));
+  return make_encoding_refusal(
+      url, fmt::format("it stored other content, of size_bytes={} for size_bytes={}",
+                       stored.http.body_size_bytes, kProbeContent.size()));
 }
 
 // Requires: `url` exists.
@@ -42,10 +40,19 @@ Status check_conditional_put(S3Client& client, const std::string& url) {
       "the store does not enforce If-None-Match on PUT, which an atomic commit requires");
 }
 
-// Requires: `url` exists.
-Status check_conditional_upload(S3Client& client, const std::string& url) {
-  Status status = complete_conditional_upload(client, {.url = url}, kProbeContent,
-                                              url + std::string(kUploadMarkerSuffix));
+// Creates `url`. The conditional PUT comes last, since it may replace the content.
+Status check_puts(S3Client& client, const std::string& url) {
+  const FileSegment empty_segment;
+  StreamedBody body(std::as_bytes(std::span(kProbeContent)), empty_segment, {});
+  const Status status = client.send_request(body.make_put_request(url)).status();
+  if (absl::IsUnimplemented(status)) return make_encoding_refusal(url, get_message(status));
+  RS_RETURN_IF_ERROR(status);
+  RS_RETURN_IF_ERROR(check_stored_content(client, url));
+  return check_conditional_put(client, url);
+}
+
+// `status` is the outcome of a conditional upload to `url`, which existed.
+Status check_upload_outcome(const std::string& url, const Status& status) {
   if (absl::IsFailedPrecondition(status)) return {};
   if (!status.ok() && !absl::IsUnimplemented(status)) return status;
   return make_storage_error(StatusCode::kInvalidArgument, get_parent_url(url),
@@ -63,11 +70,12 @@ Status check_checksum_refusal(S3Client& client, const std::string& url, bool is_
                             is_part ? "UploadPart" : "PutObject");
 }
 
-// Calls `run_checks` with the URL of a new object, and deletes that afterwards.
-Status run_probe(S3Client& client, const std::string& directory_url,
-                 const std::function<Status(const std::string& url)>& run_checks) {
-  const std::string url = join_url(directory_url, ".probe-" + generate_random_id());
-  const Status status = run_checks(url);
+std::string make_probe_url(const std::string& directory_url) {
+  return join_url(directory_url, ".probe-" + generate_random_id());
+}
+
+// Returns the result of the probe whose checks gave `status`.
+Status delete_probe_object(S3Client& client, const std::string& url, const Status& status) {
   const Status delete_status =
       client
           .send_request({.http = {.method = "DELETE"}, .url = url, .is_best_effort = !status.ok()})
@@ -77,19 +85,30 @@ Status run_probe(S3Client& client, const std::string& directory_url,
 
 }  // namespace
 
-Status probe_store(S3Client& client, const std::string& directory_url, bool is_output) {
-  return run_probe(client, directory_url, [&](const std::string& url) -> Status {
-    RS_RETURN_IF_ERROR(check_streamed_put(client, url));
-    RS_RETURN_IF_ERROR(check_conditional_put(client, url));
-    return is_output ? check_conditional_upload(client, url) : Status();
-  });
+Status probe_store(S3Client& client, const std::string& directory_url) {
+  const std::string url = make_probe_url(directory_url);
+  return delete_probe_object(client, url, check_puts(client, url));
+}
+
+Status probe_output_store(S3Client& client, const std::string& directory_url,
+                          const std::function<Status()>& handle_success) {
+  const std::string url = make_probe_url(directory_url);
+  Status put_status;
+  const auto finish_probe = [&](const Status& outcome) {
+    const Status status = put_status.ok() ? check_upload_outcome(url, outcome) : put_status;
+    return run_concurrently({[&] { return delete_probe_object(client, url, status); },
+                             [&] { return status.ok() ? handle_success() : status; }});
+  };
+  return complete_conditional_upload(
+      client, {.url = url}, kProbeContent, url + std::string(kUploadMarkerSuffix),
+      {.prepare = [&] { return put_status = check_puts(client, url); }, .finish = finish_probe});
 }
 
 Status probe_checksum_verification(S3Client& client, const std::string& directory_url) {
-  return run_probe(client, directory_url, [&](const std::string& url) -> Status {
-    RS_RETURN_IF_ERROR(check_checksum_refusal(client, url, /*is_part=*/false));
-    return check_checksum_refusal(client, url, /*is_part=*/true);
-  });
+  const std::string url = make_probe_url(directory_url);
+  Status status = check_checksum_refusal(client, url, /*is_part=*/false);
+  if (status.ok()) status = check_checksum_refusal(client, url, /*is_part=*/true);
+  return delete_probe_object(client, url, status);
 }
 
 }  // namespace rangesort::storage

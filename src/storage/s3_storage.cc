@@ -109,7 +109,32 @@ S3Request make_listing_request(const KeyQuery& query) {
                     .retries_html_page = !query.is_optional};
   if (!query.is_recursive) request.query["delimiter"] = "/";
   if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
+  if (!query.start_after_url.empty()) {
+    request.query["start-after"] = get_s3_key(query.start_after_url);
+  }
   return request;
+}
+
+// Returns the result of an upload of the manifest, whose completion had `outcome`.
+Status confirm_manifest_upload(S3Storage& storage, S3Client& client, const std::string& url,
+                               std::string_view content, const Status& outcome) {
+  if (absl::IsFailedPrecondition(outcome) && get_attached_path(outcome) == url) {
+    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
+  }
+  // The cleanup of an earlier job for this output aborts any upload of the manifest.
+  if (absl::IsNotFound(outcome) && get_attached_path(outcome) == url) {
+    return change_error_code(outcome, StatusCode::kUnavailable);
+  }
+  RS_RETURN_IF_ERROR(outcome);
+  // On a store that ignores the condition at times, another job's upload may replace the manifest.
+  // It has done so by now, is aborted here, or starts later and finds the manifest. A store that
+  // refuses these requests leaves only the condition.
+  abort_uploads(client, url).IgnoreError();
+  if (const Result<std::string> stored = storage.read_file(url, UINT32_MAX);
+      stored.ok() && *stored != content) {
+    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
+  }
+  return {};
 }
 
 }  // namespace
@@ -321,15 +346,8 @@ Status S3Storage::create_if_absent(const std::string& url, std::string_view cont
   return inject_fault("create.done", url);
 }
 
-Status S3Storage::create_metadata_files(const std::string& output_url,
-                                        std::span<const PublishRequest::MetadataFile> files) {
-  return run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    return ObjectStorage::create_metadata_files(output_url, files.subspan(index, 1));
-  });
-}
-
-Status S3Storage::create_manifest(const std::string& url, const PublishRequest& request) {
-  RS_RETURN_IF_ERROR(inject_fault("create.write", url));
+Status S3Storage::create_manifest(const std::string& url, const PublishRequest& request,
+                                  const std::function<Status()>& create_metadata) {
   const std::string marker_name =
       fmt::format("{}{}{}", kManifestMarkerPrefix, generate_random_id(), kUploadMarkerSuffix);
   const auto check_permit = [&]() -> Status {
@@ -343,26 +361,21 @@ Status S3Storage::create_manifest(const std::string& url, const PublishRequest& 
   // A user may be deleting the staging directory.
   const std::string range_url =
       request.data_files.empty() ? "" : request.data_files.front().staged_url;
-  Status status = complete_conditional_upload(
+  const std::string& content = request.manifest.content;
+  const auto inject_faults = [&]() -> Status {
+    RS_RETURN_IF_ERROR(inject_fault("publish.manifest", url));
+    return inject_fault("create.write", url);
+  };
+  RS_RETURN_IF_ERROR(complete_conditional_upload(
       *client_,
-      {.url = url, .requires_absence = true, .required_url = range_url, .is_paced = false},
-      request.manifest.content, join_url(request.staging_url, marker_name), check_permit);
-  if (absl::IsFailedPrecondition(status)) {
-    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
-  }
-  // The cleanup of an earlier job for this output aborts any upload of the manifest.
-  if (absl::IsNotFound(status) && get_attached_path(status) == url) {
-    return change_error_code(status, StatusCode::kUnavailable);
-  }
-  RS_RETURN_IF_ERROR(status);
-  // On a store that ignores the condition at times, another job's upload may replace the manifest.
-  // It has done so by now, is aborted here, or starts later and finds the manifest. A store that
-  // refuses these requests leaves only the condition.
-  abort_uploads(*client_, url).IgnoreError();
-  if (const Result<std::string> stored = read_file(url, UINT32_MAX);
-      stored.ok() && *stored != request.manifest.content) {
-    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
-  }
+      {.url = url, .requires_absence = true, .required_url = range_url, .is_paced = false}, content,
+      join_url(request.staging_url, marker_name),
+      {.prepare = create_metadata,
+       .check_permission = check_permit,
+       .confirm_completion = inject_faults,
+       .finish = [&](const Status& outcome) {
+         return confirm_manifest_upload(*this, *client_, url, content, outcome);
+       }}));
   return inject_fault("create.done", url);
 }
 
@@ -423,14 +436,17 @@ Status S3Storage::prepare_directory(const std::string& directory_url) {
     const MutexLock lock(&mutex_);
     return probed_buckets_.contains(bucket);
   };
-  if (!is_probed()) {
-    RS_RETURN_IF_ERROR(probe_store(*client_, directory_url, is_output));
-    const MutexLock lock(&mutex_);
-    probed_buckets_.insert(bucket);
-  }
-  if (!is_output) return {};
-  return ignore_already_exists(
-      create_object(*client_, join_url(directory_url, kUnfinishedMarkerName), ""));
+  const auto create_marker = [&]() -> Status {
+    if (!is_output) return {};
+    return ignore_already_exists(
+        create_object(*client_, join_url(directory_url, kUnfinishedMarkerName), ""));
+  };
+  if (is_probed()) return create_marker();
+  RS_RETURN_IF_ERROR(is_output ? probe_output_store(*client_, directory_url, create_marker)
+                               : probe_store(*client_, directory_url));
+  const MutexLock lock(&mutex_);
+  probed_buckets_.insert(bucket);
+  return {};
 }
 
 Status S3Storage::delete_file(const std::string& url) {

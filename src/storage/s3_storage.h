@@ -40,9 +40,8 @@ class S3Storage final : public ObjectStorage {
  private:
   Status visit_keys(const KeyQuery& query, bool may_precede_lease,
                     const std::function<bool(FileInfo)>& visit_key);
-  Status create_metadata_files(const std::string& output_url,
-                               std::span<const PublishRequest::MetadataFile> files) override;
-  Status create_manifest(const std::string& url, const PublishRequest& request) override;
+  Status create_manifest(const std::string& url, const PublishRequest& request,
+                         const std::function<Status()>& create_metadata) override;
   Result<std::vector<std::string>> list_permits(const std::string& staging_url);
   // Aborts the uploads that the staged file at `url` stands for, if it is an upload's marker.
   Status abort_marked_uploads(const std::string& url);

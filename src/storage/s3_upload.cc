@@ -7,6 +7,7 @@
 
 #include "base/fault_injection.h"
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "base/random_id.h"
 #include "base/s3_limits.h"
 #include "storage/s3_put.h"
@@ -18,6 +19,8 @@ namespace {
 // Identifies the upload that created an object.
 constexpr const char* kUploadTokenHeader = "x-amz-meta-rangesort-upload";
 constexpr int kMaxConditionalUploadCount = 3;
+
+Status run_step(const std::function<Status()>& step) { return step ? step() : Status(); }
 
 S3Request make_abort_request(const std::string& url, const std::string& upload_id) {
   return {.http = {.method = "DELETE"}, .url = url, .query = {{"uploadId", upload_id}}};
@@ -99,14 +102,20 @@ class Upload final : public BufferedPendingFile {
 
   // Sends `content` as the only part.
   Status send_if_absent(S3Request completion, std::string_view content,
-                        const std::function<Status()>& check_permission) {
+                        const ConditionalUploadSteps& steps) {
     completion.http.headers.emplace("if-none-match", "*");
-    for (int upload_count = 1;; ++upload_count) {
-      RS_RETURN_IF_ERROR(create_upload());
-      if (check_permission) RS_RETURN_IF_ERROR(check_permission());
+    const auto send_content = [&] {
       const FileSegment empty_segment;
       StreamedBody body(std::as_bytes(std::span(content)), empty_segment, {});
-      RS_RETURN_IF_ERROR(send_body(body));
+      return send_body(body);
+    };
+    const auto send_upload = [&]() -> Status {
+      RS_RETURN_IF_ERROR(create_upload());
+      return run_concurrently({[&] { return run_step(steps.check_permission); }, send_content});
+    };
+    RS_RETURN_IF_ERROR(run_concurrently({[&] { return run_step(steps.prepare); }, send_upload}));
+    for (int upload_count = 1;; ++upload_count) {
+      RS_RETURN_IF_ERROR(run_step(steps.confirm_completion));
       Status status = complete_upload(completion);
       // Amazon S3 never completes an upload that has had a conflict.
       if (!absl::IsAborted(status)) return status;
@@ -118,6 +127,7 @@ class Upload final : public BufferedPendingFile {
           ignore_not_found(client_.send_request(make_abort_request(url_, upload_id_)).status()));
       upload_id_.clear();
       parts_.clear();
+      RS_RETURN_IF_ERROR(send_upload());
     }
   }
 
@@ -276,10 +286,16 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
 }
 
 Status complete_conditional_upload(S3Client& client, S3Request conditions, std::string_view content,
-                                   std::string marker_url,
-                                   const std::function<Status()>& check_permission) {
-  Upload upload(client, conditions.url, content.size(), {}, std::move(marker_url));
-  return upload.send_if_absent(std::move(conditions), content, check_permission);
+                                   std::string marker_url, const ConditionalUploadSteps& steps) {
+  auto upload = std::make_unique<Upload>(client, conditions.url, content.size(),
+                                         std::span<std::byte>(), std::move(marker_url));
+  const Status outcome = upload->send_if_absent(std::move(conditions), content, steps);
+  const auto delete_upload = [&] {
+    upload.reset();
+    return Status();
+  };
+  return run_concurrently(
+      {delete_upload, [&] { return steps.finish ? steps.finish(outcome) : outcome; }});
 }
 
 Status upload_with_wrong_checksum(S3Client& client, const std::string& url,

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/fault_injection.h"
+#include "base/parallel.h"
 #include "storage/url.h"
 #include "world.h"
 
@@ -173,15 +175,20 @@ Status ModelStorage::stop_publishers(const std::string& staging_url) {
   });
 }
 
-Status ModelStorage::create_manifest(const std::string& url,
-                                     const storage::PublishRequest& request) {
+Status ModelStorage::create_manifest(const std::string& url, const storage::PublishRequest& request,
+                                     const std::function<Status()>& create_metadata) {
   const uint64_t upload_id = ++last_upload_id_;
-  RS_RETURN_IF_ERROR(call_storage([&] {
-    upload_urls_[upload_id] = url;
-    return Status();
-  }));
-  RS_ASSIGN_OR_RETURN(const storage::FileInfo permit, get_file_info(request.permit.value().url));
-  if (permit.version != request.permit->version) return absl::NotFoundError("another permit");
+  const auto create_upload = [&]() -> Status {
+    RS_RETURN_IF_ERROR(call_storage([&] {
+      upload_urls_[upload_id] = url;
+      return Status();
+    }));
+    RS_ASSIGN_OR_RETURN(const storage::FileInfo permit, get_file_info(request.permit.value().url));
+    return permit.version == request.permit->version ? Status()
+                                                     : absl::NotFoundError("another permit");
+  };
+  RS_RETURN_IF_ERROR(run_concurrently({create_metadata, create_upload}));
+  RS_RETURN_IF_ERROR(inject_fault("publish.manifest", url));
   if (!request.data_files.empty()) {
     RS_RETURN_IF_ERROR(get_file_info(request.data_files.front().staged_url).status());
   }

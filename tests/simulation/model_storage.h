@@ -43,7 +43,8 @@ class ModelStorage final : public storage::ObjectStorage {
   Status stop_publishers(const std::string& staging_url) override;
 
  private:
-  Status create_manifest(const std::string& url, const storage::PublishRequest& request) override;
+  Status create_manifest(const std::string& url, const storage::PublishRequest& request,
+                         const std::function<Status()>& create_metadata) override;
   // Returns kUnavailable if the upload was aborted.
   Status complete_upload(uint64_t upload_id, const std::string& content);
   Status delete_staged_files(const std::vector<std::string>& urls) override;
