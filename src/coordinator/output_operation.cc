@@ -511,9 +511,9 @@ OutputResult apply_operation(storage::OutputStorage& storage,
   const proto::JobRecord& job = operation.job;
   if (operation.kind == Kind::kListInput) return list_input(job);
   if (operation.kind == Kind::kClaim) return claim_input(job);
-  // The publisher starts with a new listing then, which also shows a manifest.
-  if (operation.kind == Kind::kPublish && proto::is_published_in_place(job) &&
-      get_steady_time() > operation.listing_expiry_time.value_or(SteadyTime::max())) {
+  // The first publication after a check finds a manifest by its own first request.
+  if (operation.kind == Kind::kPublish && operation.listing_expiry_time &&
+      proto::is_published_in_place(job)) {
     return publish_output(storage, operation, epoch_id, now_unix_ms);
   }
   if (operation.kind == Kind::kPrepare && proto::has_lost_decided_range(job)) {

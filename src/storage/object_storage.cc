@@ -89,11 +89,15 @@ Status ObjectStorage::check_publishable(const PublishRequest& request) {
 
 Status ObjectStorage::publish(const PublishRequest& request) {
   RS_RETURN_IF_ERROR(inject_fault("publish.start", request.output_url));
+  const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);
   // Before any write: a stale publisher must not add files to a finished output.
   if (!request.listing_expiry_time || get_steady_time() > *request.listing_expiry_time) {
     RS_RETURN_IF_ERROR(check_publishable(request));
+  } else if (const Status status = get_file_info(manifest_url).status();
+             !absl::IsNotFound(status)) {
+    RS_RETURN_IF_ERROR(status);
+    return make_storage_error(StatusCode::kAlreadyExists, manifest_url, "already exists");
   }
-  const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", request.output_url));
   const auto create_metadata_file = [&](size_t index, size_t) {
     const auto& [path, content] = request.metadata_files[index];
