@@ -130,7 +130,7 @@ def test_store_that_keeps_the_chunk_framing_is_refused(cluster, storage, proxy, 
         request.send_reply(Reply(200, b"", {"etag": '"1"'}))
 
     job = create_job(storage, make_records(1000))
-    rule = proxy.add_rule(r"^PUT [^?\s]* (?s:.*)\ncontent-encoding: aws-chunked",
+    rule = proxy.add_rule(r"^PUT [^?\n]*(?=\n)(?s:.*)\ncontent-encoding: aws-chunked",
                           itertools.repeat(store_body_unchanged))
     options = (["--output", storage.get_url("output"), "--size", "100kB"] if command == "generate"
                else ["--workers", 1, "--memory", "96MiB", *job.get_options()])
