@@ -9,6 +9,7 @@ pytest.register_assert_rewrite("support")
 
 from support import scheduling  # noqa: E402
 from support.cluster import Cluster  # noqa: E402
+from support.datasets import seed_scans  # noqa: E402
 from support.storage import MinioServer, PosixStorage, S3Storage  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 40
@@ -21,6 +22,10 @@ def pytest_generate_tests(metafunc):
 
 def pytest_configure(config):
     config.pluginmanager.register(scheduling)
+
+
+def pytest_runtest_setup(item):
+    seed_scans(f"{item.path.name}::{item.name}")
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/fault_injection.h"
 #include "base/logging.h"
 #include "coordinator/dataset_monitor.h"
 #include "coordinator/recent_refusals.h"
@@ -36,6 +37,7 @@ rpc::MessageServer::Callbacks CoordinatorLoop::make_callbacks() {
             events_.post_event([this, session_id, payload = std::move(payload)] {
               handle_frame(session_id, payload);
             });
+            inject_fault("coordinator.frame_queued").IgnoreError();
           },
       .on_close =
           [this](scheduler::SessionId session_id, const Status& /*reason*/) {
@@ -48,7 +50,7 @@ Status CoordinatorLoop::run_until_stopped(rpc::MessageServer& server) {
   server_ = &server;
   threads_.start_thread([this] { log_.run_until_stopped(); });
   log_.confirm_role(kRoleTimeout);
-  Status status;
+  Status status = inject_fault("coordinator.loop_start");
   while (status.ok() && !is_stop_requested_) status = run_iteration();
   log_.request_stop();
   return status;

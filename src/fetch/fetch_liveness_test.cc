@@ -74,6 +74,26 @@ TEST_F(FetchLivenessTest, HolderConfirmsRequestOnIdleConnectionBehindAStalledRea
   expect_no_report_during_stall(server, 1, 0);
 }
 
+// Opening a stored run takes as long as the store's retries. tests/known_bugs/test_known_storage.py
+// runs this as an expected failure.
+TEST_F(FetchLivenessTest, DISABLED_BlockedOpenOfARunDelaysNoOtherRequest) {
+  create_runs(1, 100);
+  Server& server = start_server("holder");
+  set_holders({server.holder});
+  const auto start_fetch = [this] {
+    return std::async(std::launch::async, [this] { return fetch_window(); });
+  };
+  server.source->holds_next_access = true;
+  std::future<StatusCode> blocked = start_fetch();
+  wait_until([&] { return server.source->is_access_held.load(); });
+  std::future<StatusCode> other = start_fetch();
+  EXPECT_EQ(other.wait_for(kStallDuration), std::future_status::ready) << "known bug";
+  server.source->is_access_held = false;
+  server.source->is_access_held.notify_all();
+  EXPECT_EQ(blocked.get(), StatusCode::kOk);
+  EXPECT_EQ(other.get(), StatusCode::kOk);
+}
+
 TEST_F(FetchLivenessTest, ReducerYieldsOrMovesToAnotherCopyWhileHolderIsStalled) {
   create_runs(2, 100);
   const Server& stalled = start_server("stalled");

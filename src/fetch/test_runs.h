@@ -130,6 +130,10 @@ class TestRunSource final : public fetch::RunSource {
 
   Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t, uint32_t run_id) override {
     last_thread_id = std::this_thread::get_id();
+    if (holds_next_access.exchange(false)) {
+      is_access_held = true;
+      is_access_held.wait(true);
+    }
     while (access_count >= stalled_access_index && std::this_thread::get_id() != exempt_thread_id) {
       ++stall_count;
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -156,6 +160,10 @@ class TestRunSource final : public fetch::RunSource {
   std::atomic<uint64_t> busy_access_count = 0;
   // The access with this index blocks, as on a stalled disk, until the value is raised.
   std::atomic<uint64_t> stalled_access_index = UINT64_MAX;
+  // The next access alone then sets `is_access_held`, and blocks until that is cleared and
+  // notified.
+  std::atomic<bool> holds_next_access = false;
+  std::atomic<bool> is_access_held = false;
   std::atomic<std::thread::id> exempt_thread_id;  // Never blocks.
   std::atomic<std::thread::id> last_thread_id;
   std::atomic<uint64_t> stall_count = 0;  // Grows while an access blocks.

@@ -73,6 +73,23 @@ TEST(ChurnTest, MapsWhoseRunsAreLostAreNoProgress) {
   EXPECT_GT(scenario.count_map_reruns(), 10);
 }
 
+// tests/known_bugs/test_known_repeated_work.py runs this as an expected failure.
+TEST(ChurnTest, DISABLED_RestartsOfTheCoordinatorDoNotHideTheBlock) {
+  const auto is_reported = [](bool restarts_coordinator) {
+    Scenario scenario(4, /*runs_per_worker=*/100, 1, SIZE_MAX, proto::MAP);
+    set_map_duration(scenario, 10s);
+    for (size_t round = 0; round < 40; ++round) {
+      if (restarts_coordinator && round % 2 == 1) scenario.restart_coordinator();
+      replace_worker(scenario, round % 4);
+      scenario.run_for(7s);
+      if (!scenario.get_status().blocked_reason().empty()) return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(is_reported(/*restarts_coordinator=*/false));
+  EXPECT_TRUE(is_reported(/*restarts_coordinator=*/true)) << "known bug";
+}
+
 TEST(ChurnTest, LossesBetweenWhichTheStoredRunsGrowAreNoBlock) {
   Scenario scenario(4, /*runs_per_worker=*/1000, 1, SIZE_MAX, proto::MAP);
   for (size_t round = 0; round < 10; ++round) {

@@ -154,7 +154,7 @@ class StreamJob {
 
   Worker& get_worker(WorkerIndex index) { return cluster.workers.get_worker(index); }
 
-  // Each attempt progresses by `fraction_per_second`.
+  // Each attempt progresses by `fraction_per_second`, times its worker's entry in `speed_factors`.
   void run_for(Duration duration, double fraction_per_second = 0.001) {
     for (; duration.count() > 0; duration -= kPolicy.tick_interval) {
       context.set_time(convert_to_unix_ms(context.get_now() + kPolicy.tick_interval));
@@ -166,7 +166,9 @@ class StreamJob {
           auto& progress = *message.mutable_heartbeat()->add_progress();
           progress.set_attempt_id(attempt->identity.attempt_id());
           const std::chrono::duration<double> age = context.get_now() - attempt->start_time;
-          progress.set_fraction(age.count() * fraction_per_second);
+          const auto factor = speed_factors.find(worker.index);
+          progress.set_fraction(age.count() * fraction_per_second *
+                                (factor == speed_factors.end() ? 1 : factor->second));
         }
         cluster.health.handle_message(worker, message);
         cluster.attempts.store_progress(worker, message.heartbeat());
@@ -230,6 +232,20 @@ class StreamJob {
     return std::get<SendMessage>(context.take_effects().back()).message->task().map();
   }
 
+  // Ends each attempt that the scheduler has aborted.
+  void deliver_aborts() {
+    for (const Effect& effect : context.take_effects()) {
+      const auto* send = std::get_if<SendMessage>(&effect);
+      if (send == nullptr || !send->message->has_abort_attempt_id()) continue;
+      proto::TaskFailure failure;
+      failure.set_cause(proto::TaskFailure::ABORTED);
+      const auto attempt = cluster.attempts.remove_attempt(get_worker(send->session_id - 1),
+                                                           send->message->abort_attempt_id());
+      if (attempt) maps->get_tasks().handle_failure(*attempt, failure);
+    }
+  }
+
+  std::map<WorkerIndex, double> speed_factors;
   Context context;
   Cluster cluster{context};
   proto::JobDetails details;
@@ -312,7 +328,7 @@ TEST(StreamBudgetTest, ManyOverdueStreamsGetTwoBackupsUnlessTheirWorkersAreSlow)
   }
 }
 
-// An open bug: tests/known_bugs/test_known_repeated_work.py runs this as an expected failure.
+// tests/known_bugs/test_known_repeated_work.py runs the disabled tests as expected failures.
 TEST(StreamBudgetTest, DISABLED_UnderestimatedStreamsOnSlowWorkersStayWithinTheBudget) {
   StreamJob job(StreamJob::create_state(std::vector<uint64_t>(100, 10)), 120);
   for (uint32_t index = 0; index < 100; ++index) job.start_map(index, index);
@@ -402,6 +418,23 @@ TEST(StreamTrialTest, OnlyFastWorkerGetsTheTrial) {
   }
 }
 
+// No finished map shows which of the five idle workers is the fast one.
+TEST(StreamTrialTest, DISABLED_StreamReachesTheFastWorkerWithoutARecentMap) {
+  std::vector<WorkerIndex> unused_indexes;
+  for (WorkerIndex fast_index = 1; fast_index < 6; ++fast_index) {
+    StreamJob job(StreamJob::create_state({10'000}), 6);
+    job.speed_factors[fast_index] = 20;
+    job.start_map(0, 0);
+    for (Duration time{}; time < 10min && job.get_attempts_on(fast_index).empty(); time += 1s) {
+      job.run_for(1s);
+      job.deliver_aborts();
+    }
+    if (job.get_attempts_on(fast_index).empty()) unused_indexes.push_back(fast_index);
+  }
+  ASSERT_LT(unused_indexes.size(), 5) << "there was no trial";
+  EXPECT_THAT(unused_indexes, IsEmpty()) << "known bug";
+}
+
 TEST(StreamTrialTest, StreamThatEndsSoonGetsNoTrial) {
   StreamJob job(StreamJob::create_state({10'000, 10, 10, 10, 10, 10, 10}), 6);
   start_stream_among_slow_workers(job, /*restarts_execution=*/false);
@@ -419,6 +452,37 @@ TEST(SlowHolderTest, RunsDoNotMoveToAHolderWhoseVerdictIsPending) {
   scenario.run_for(30s);
   EXPECT_EQ(scenario.count_map_reruns(), 20);
   EXPECT_EQ(scenario.get_worker_status(1).run_count(), 10);
+}
+
+TEST(SlowHolderTest, DISABLED_MovedRunsLeaveASecondHolderThatBecomesSlow) {
+  Scenario scenario(4, 10);
+  const auto make_holder_slow = [&](size_t index) {
+    scenario.workers[index].busy_fraction = 1;
+    scenario.workers[index].serving_rate /= 50;
+    scenario.run_for(1min);
+  };
+  make_holder_slow(0);
+  ASSERT_EQ(scenario.count_map_reruns(), 10);
+  const uint64_t run_count = scenario.get_worker_status(1).run_count();
+  ASSERT_GT(run_count, 10);
+  make_holder_slow(1);
+  ASSERT_GE(scenario.count_map_reruns(), 20);
+  EXPECT_EQ(scenario.count_map_reruns(), 10 + run_count) << "known bug";
+}
+
+TEST(GeneralSlowdownTest, DISABLED_SoleRerunGetsNoBackup) {
+  Scenario scenario(4, 10);
+  scenario.lose_run(0);
+  scenario.run_for(10s);
+  ASSERT_EQ(scenario.count_map_reruns(), 1);
+  for (ScenarioWorker& worker : scenario.workers) {
+    worker.map_duration *= 20;
+    worker.reduce_duration = Scenario::kNever;  // Each reduce waits for the lost run.
+  }
+  scenario.lose_run(10);
+  scenario.run_for(19s);
+  ASSERT_GE(scenario.count_map_reruns(), 2);
+  EXPECT_EQ(scenario.count_map_reruns(), 2) << "known bug";
 }
 
 // The reruns take the memory of reduces, which then stop reporting the holder.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -134,6 +135,15 @@ class Scenario {
     proto::ClientRequest request;
     request.set_cancel_job_id(job_id);
     scheduler_.handle_request(1, request);
+  }
+
+  // Each worker returns as a new incarnation, without runs.
+  void restart_coordinator() {
+    proto::PersistentState state = scheduler_.get_state();
+    std::destroy_at(&scheduler_);
+    std::construct_at(&scheduler_, SchedulerOptions{.epoch_id = std::to_string(time_.count())},
+                      std::move(state), kStartUnixMs + time_.count());
+    for (size_t index = 0; index < workers.size(); ++index) connect_worker(index);
   }
 
   void pause_coordinator(Duration duration) { time_ += duration; }

@@ -70,6 +70,13 @@ TEST(GuessRecordStartTest, ReadingsThatNeverMeetNeedMoreRoundsOrMoreEvidence) {
   EXPECT_EQ(decode_in_parts(records, part_bytes, 2 * record.size()).retry_count, 0);
 }
 
+// tests/known_bugs/test_known_text.py runs this as an expected failure.
+TEST(GuessRecordStartTest, DISABLED_RoundsDoNotGrowWithTheNumberOfParts) {
+  const std::string record = "1,\"" + repeat_text("0,y\n", 200) + "\"\n";
+  const DecodingCost cost = decode_in_parts(repeat_text(record, 100), 3 * record.size() + 10);
+  EXPECT_LE(cost.round_count, 8) << "known bug";
+}
+
 TEST(GuessRecordStartTest, ResultDoesNotDependOnTheWindowSize) {
   TextFormat format = make_format({kCsv, "k"});
   format.max_record_bytes = 20;

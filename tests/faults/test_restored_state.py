@@ -28,12 +28,12 @@ def back_up_state(cluster, coordinator):
     coordinator.start()
 
 
-def restore_state(cluster, coordinator, *options):
+def restore_state(cluster, coordinator, *options, faults=""):
     coordinator.kill()
     shutil.rmtree(cluster.state_url)
     shutil.copytree(cluster.directory / "backup", cluster.state_url)
     coordinator.command += options
-    coordinator.start()
+    coordinator.start(faults)
 
 
 def select_report(status):
@@ -177,6 +177,29 @@ def test_restored_state_does_not_publish_a_job_that_was_cancelled_after_the_back
     else:
         cluster.run_job(job)
     assert check_output(job)["job_id"] == job_id
+
+
+def test_restored_option_outlasts_an_epoch_that_a_worker_ends_at_once(cluster, coordinator):
+    """The election and the worker's first message are handled in one iteration, so the records of
+    that epoch are never written."""
+    job_id = cluster.submit_job(create_job(cluster.storage, make_records(1000)))
+    back_up_state(cluster, coordinator)
+    coordinator.restart()
+    cluster.sync_state_log()
+    coordinator.restart()
+    [worker] = cluster.start(1, faults=cluster.create_gate().make_rule("map.start"))
+    worker.wait_for_fault("map.start")
+    gate = cluster.create_gate()
+    restore_state(cluster, coordinator, "--restored", faults=(
+        f"{gate.make_rule('coordinator.loop_start')},coordinator.frame_queued=sleep:0,"
+        "coordinator.lease=sleep:0"))
+    for point in ("coordinator.loop_start", "coordinator.frame_queued", "coordinator.lease"):
+        coordinator.wait_for_fault(point)
+    gate.open()
+    coordinator.wait_for_log("worker has seen a higher epoch")
+    cluster.wait_for_workers()
+    status = cluster.get_status(job_id)
+    assert status["state"] == "failed" and status["error"]["code"] == "state_restored"
 
 
 @pytest.mark.parametrize("state", ["committed", "deleted"])

@@ -3,23 +3,11 @@
 import pytest
 
 from support.checker import check_output
-from support.commits import DatasetJob, pause_leader_in_publication
+from support.commits import DatasetJob, fail_with_unknown_commit
 from support.datasets import Dataset
 from support.records import create_job, make_records
 
 DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
-
-
-def fail_with_unknown_commit(cluster, job):
-    """Returns the job's id. The cause, note.txt, is still in its output."""
-    leader, job_id = pause_leader_in_publication(cluster, job, "publish.start")
-    leader.kill()
-    cluster.storage.write_file(f"{job.output}/note.txt", b"note")
-    cluster.start_coordinator()
-    assert cluster.wait_for_job(job_id, expected_status=3)["error"]["code"] == "commit_unknown"
-    cluster.coordinator_addresses.reverse()  # run_nightly uses only the first address.
-    cluster.start(1)
-    return job_id
 
 
 def fail_first_night(cluster, record_step):

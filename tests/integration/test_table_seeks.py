@@ -13,7 +13,10 @@ from support.text_outputs import make_scans, sort_scans
 # Makes the calls of DuckDB. Returns the rows that each of FILTERS has read, or null if it is wrong.
 SCAN = """
 import itertools, pyarrow, pyarrow.dataset, rangesort
-table = rangesort.SortedOutput(*rangesort.SortedOutput(URL).pinned_urls).open_table(**ARGUMENTS)
+output = rangesort.SortedOutput(URL)
+if "shard" in ARGUMENTS:  # Only pinned URLs can be divided.
+    output = rangesort.SortedOutput(*output.pinned_urls)
+table = output.open_table(**ARGUMENTS)
 everything = pyarrow.RecordBatchReader.from_stream(table).read_all()
 key = pyarrow.dataset.field(NAME)
 read_batches, row_counts = table._read_batches, []

@@ -37,6 +37,6 @@ def test_new_host_creates_no_state_beneath_an_absent_mount(cluster):
             coordinator.wait_for_log("became leader")
             coordinator.kill()
     with contextlib.suppress(AssertionError):
-        wait_until((path / "state").exists, "the state is created", 30)
+        wait_until((path / "state").exists, "the state is created")
     with expect_bug():
         assert not (path / "state").exists()

@@ -97,3 +97,23 @@ def test_vacuum_deletes_old_checkpoints(cluster, storage):
     dataset.run_command("vacuum", "--retention", "0s")
     with expect_bug():
         assert len(storage.list_files("sorted/_dataset/checkpoints")) < checkpoint_count
+
+
+@mark_known_bug(968)
+def test_confirmed_expiry_survives_a_competing_entry_of_the_log(cluster, storage):
+    """A store that ignores `If-None-Match` applies the delayed PUT of another writer."""
+    dataset = Dataset(cluster)
+    dataset.deliver_file("2027-03-01/a.dat")
+    records = dataset.deliver_file("2027-03-02/a.dat")
+    dataset.run_sync()
+    shutil.copytree(storage.root / "sorted", storage.root / "other")
+    Dataset(cluster, root="other").run_command("tag", "billed")
+    dataset.run_command("expire", "--partition", "2027-03-01")
+    entry_path, other_path = (max(storage.root.glob(f"{name}/_dataset/log/*.json"))
+                              for name in ("sorted", "other"))
+    assert entry_path.name == other_path.name
+    other_path.rename(entry_path)
+    result = dataset.run_read(expected_status=None)
+    assert len(result.stdout) in (0, records.size)
+    with expect_bug():
+        assert result.returncode == 0, result.stderr

@@ -1,9 +1,12 @@
 """Records that are absent from a result whose command has succeeded."""
 
 import gzip
+import json
 import shlex
+import subprocess
 
 from support.datasets import Dataset
+from support.fuse_mounts import mount_storage
 from support.known_bug import expect_bug, mark_known_bug
 from support.nights import DAYS
 from support.pending_files import get_steps
@@ -56,3 +59,35 @@ def test_step_for_a_missed_night_inherits_no_exclusion_of_the_only_other_night(c
     result = dataset.run_read("--partition", DAYS[0], "--strict", expected_status=None)
     with expect_bug():
         assert result.returncode != 0 or len(result.stdout) == sum(map(len, parts)) * RECORD_SIZE
+
+
+@mark_known_bug(971)
+def test_archived_alias_is_reported_after_a_change_of_scope(cluster):
+    dataset = Dataset(cluster)
+    records = dataset.deliver_file(f"{DAYS[0]}/a.dat")
+    dataset.deliver_file(f"{DAYS[1]}/a.dat", records)
+    other = dataset.deliver_file(f"{DAYS[1]}/b.dat")
+    dataset.run_sync()
+    dataset.delete_file(f"{DAYS[1]}/a.dat")
+    dataset.run_sync("--identity-scope", "partition", expected_status=None)
+    result = dataset.run_read("--partition", DAYS[1], "--strict", expected_status=None)
+    with expect_bug():
+        assert result.returncode != 0 or len(result.stdout) == records.size + other.size
+
+
+@mark_known_bug(967)
+def test_listing_cache_of_a_file_server_hides_no_file(cluster, storage):
+    storage.write_file("input/a.dat", make_records(1000).tobytes())
+    server_prefix = mount_storage(cluster, options=["dcache_timeout=3000"], file_system="sshfs")
+    cluster.prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs",
+                                   server_prefix=server_prefix)
+    list_command = [*cluster.prefix, "ls", storage.get_url("input")]
+    names = subprocess.check_output(list_command)
+    storage.write_file("input/b.dat", make_records(1000, seed=3).tobytes())
+    assert subprocess.check_output(list_command) == names
+    result = cluster.run_command("sort", "--dry-run", "--json", "--input", storage.get_url("input"),
+                                 "--output", cluster.directory / "output", "--key", KEY,
+                                 expected_status=None)
+    with expect_bug():
+        assert result.returncode != 0 or (
+            json.loads(result.stdout)["input_bytes"] == 2000 * RECORD_SIZE)

@@ -1,12 +1,14 @@
 """Faulty stores and mounts, their settings, and a downgrade."""
 
 import itertools
+import subprocess
 
 import pytest
 
-from support.known_bug import expect_bug, mark_known_bug
+from support.datasets import Dataset
+from support.known_bug import check_disabled_unit_test, expect_bug, mark_known_bug
 from support.process import Process, wait_until
-from support.records import create_job, make_records
+from support.records import KEY, create_job, make_records
 from support.releases import get_release_program
 from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
 
@@ -69,3 +71,26 @@ def test_retry_setting_of_aws_is_applied(cluster, storage, minio_server):
     assert result.returncode != 0 and rule.match_count > 0
     with expect_bug():
         assert "is not applied" not in result.stderr
+
+
+@mark_known_bug(969)
+@on_s3
+def test_release_1_3_keeps_the_source_columns_of_release_2_0(cluster, storage):
+    dataset = Dataset(cluster)
+    for name in "ab":
+        dataset.deliver_file(f"night/{name}.dat")
+    subprocess.run([get_release_program("2.0"), *map(str, dataset.get_sync_arguments())],
+                   cwd=cluster.directory, env=cluster.environment, check=True)
+    dataset.run_sync()
+    column_paths = {path for path in storage.list_files("sorted") if path.endswith(".sources")}
+    assert column_paths
+    subprocess.run([get_release_program("1.3"), "sort", "--input", dataset.get_file_url("night"),
+                    "--output", f"{dataset.url}/night", "--key", KEY, "--stable", "--workers", "1"],
+                   cwd=cluster.directory, env=cluster.environment)
+    with expect_bug():
+        assert column_paths <= set(storage.list_files("sorted"))
+
+
+@mark_known_bug(694)
+def test_blocked_read_of_a_stored_run_delays_no_other_request():
+    check_disabled_unit_test("fetch", "BlockedOpenOfARunDelaysNoOtherRequest")

@@ -3,7 +3,7 @@
 import json
 import random
 
-from support.known_bug import expect_bug, mark_known_bug
+from support.known_bug import check_disabled_unit_test, expect_bug, mark_known_bug
 from support.peak_memory import measure_peak_rss_bytes
 
 
@@ -60,3 +60,13 @@ def test_distinct_records_of_one_key_give_balanced_ranges(cluster, storage):
     sizes = [path.stat().st_size for path in storage.root.glob("output/part-*")]
     with expect_bug():
         assert max(sizes) <= 1.1 * sum(sizes) / 2
+
+
+@mark_known_bug(697)
+def test_wrong_split_guesses_of_nested_csv_are_repaired_in_few_rounds():
+    check_disabled_unit_test("text", "RoundsDoNotGrowWithTheNumberOfParts")
+
+
+@mark_known_bug(707)
+def test_pending_record_of_keep_last_is_not_on_the_heap():
+    check_disabled_unit_test("output", "PendingRecordIsNotCopiedToTheHeap")

@@ -53,6 +53,18 @@ def pause_leader_in_publication(cluster, job, point):
     return leader, job_id
 
 
+def fail_with_unknown_commit(cluster, job):
+    """Returns the job's id. The cause, note.txt, is still in its output."""
+    leader, job_id = pause_leader_in_publication(cluster, job, "publish.start")
+    leader.kill()
+    cluster.storage.write_file(f"{job.output}/note.txt", b"note")
+    cluster.start_coordinator()
+    assert cluster.wait_for_job(job_id, expected_status=3)["error"]["code"] == "commit_unknown"
+    cluster.coordinator_addresses.reverse()  # run_nightly uses only the first address.
+    cluster.start(1)
+    return job_id
+
+
 def submit_with_delayed_manifest(cluster, proxy, job):
     """Returns the job's id, and the unanswered request, which fetch_reply delivers to the store."""
     delayed_requests = []

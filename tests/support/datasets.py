@@ -3,6 +3,7 @@
 import itertools
 import json
 import re
+import zlib
 
 import numpy as np
 
@@ -16,6 +17,12 @@ PARCEL_COUNT = 100
 OUTPUT_PATTERN = re.compile(r"((?:[^./][^/]*/)*[^./][^/]*)/_manifest\.json")
 RETRACT, REBUILD = ("--corrections", "retract"), ("--corrections", "rebuild")
 _seeds = itertools.count(1_000_000, 2)
+
+
+def seed_scans(test_id):
+    """Makes the later results of make_scans() depend on `test_id`, and not on earlier tests."""
+    global _seeds
+    _seeds = itertools.count(1_000_000 * (2 + zlib.crc32(test_id.encode())), 2)
 
 
 def make_scans(record_count=500):

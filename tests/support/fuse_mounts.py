@@ -15,11 +15,12 @@ def start_daemon(cluster, command, **options):
     cluster.callback(daemon.kill)
 
 
-def mount_storage(cluster, namespace=None, options=(), file_system="unionfs"):
+def mount_storage(cluster, namespace=None, options=(), file_system="unionfs", server_prefix=()):
     """Returns the prefix of commands that see the storage through a FUSE mount of their own.
 
     Both file systems number inodes in the order of their lookups, and each hard link gets another
-    number. sshfs also caches attributes and listings, and has times in whole seconds.
+    number. sshfs also caches attributes and listings, and has times in whole seconds. Its
+    server runs through `server_prefix`.
     """
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("this user cannot open /dev/fuse")
@@ -28,7 +29,8 @@ def mount_storage(cluster, namespace=None, options=(), file_system="unionfs"):
     command = [*namespace.prefix, file_system, "-f", *(f"-o{option}" for option in options)]
     if file_system == "sshfs":
         server, client = (cluster.enter_context(end) for end in socket.socketpair())
-        start_daemon(cluster, ["/usr/lib/openssh/sftp-server"], stdin=server, stdout=server)
+        start_daemon(cluster, [*server_prefix, "/usr/lib/openssh/sftp-server"], stdin=server,
+                     stdout=server)
         start_daemon(cluster, [*command, "-opassive", f":{root}", root], stdin=client,
                      stdout=client)
     else:

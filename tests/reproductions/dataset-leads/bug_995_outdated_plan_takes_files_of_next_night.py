@@ -24,7 +24,7 @@ def check_behaviour():
     upload_file("inbox/b.dat", make_records("second", 300))
     address = find_free_address()
     with socket.create_server(("127.0.0.1", int(address.split(":")[1]))) as listener:
-        client = start_process(PROGRAM, *make_arguments(NIGHTS[0]))
+        client = start_process(PROGRAM, *make_arguments(NIGHTS[0]), "--connect-timeout", "10m")
         listener.accept()[0].close()  # The command connects after its plan.
         client.send_signal(signal.SIGSTOP)
     start_process(PROGRAM, "coordinator", "--state", "state", "--listen", address)

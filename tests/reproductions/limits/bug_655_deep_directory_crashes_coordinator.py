@@ -27,7 +27,7 @@ def check_deep_directory(is_control):
         create_nested_directories("input", depth)
         with Cluster() as cluster:
             result = run_rangesort("submit", *cluster.options, "--input", "input", "--output",
-                                   "sorted", "--key", "0:10", "--connect-timeout", "2s")
+                                   "sorted", "--key", "0:10", "--connect-timeout", "60s")
             coordinator_status = cluster.coordinator.poll()
     finally:
         subprocess.run(["rm", "-rf", "input"], check=True)  # shutil.rmtree would recurse too.

@@ -20,7 +20,8 @@ def check_excluded_file(workspace):
     sort_night("2027-03-01", expected_status=0)
     kill_process_tree(worker if IS_CONTROL else coordinator)
     test_records = workspace.write_file("scans/2027-03-02/test-scanner.dat", seed="test")
-    sort_night("2027-03-02", "--connect-timeout", "1s", "--timeout", "3s", expected_status=3)
+    sort_night("2027-03-02", "--timeout" if IS_CONTROL else "--connect-timeout", "3s",
+               expected_status=3)
     if IS_CONTROL:
         workspace.start_worker()
     else:

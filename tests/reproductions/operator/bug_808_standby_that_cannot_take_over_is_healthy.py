@@ -44,6 +44,8 @@ def check_standby(workspace):
         shutil.rmtree(standby_home / ".local")
     leader = workspace.start_coordinator("--cluster-id", "saved")
     start_standby()
+    wait_until(lambda: workspace.read_log("standby").count("coordinator listening") == 2,
+               "the standby listens")
     time.sleep(8)
     health_status = read_health_status(http_address)
     has_warning = " warning " in workspace.read_log("standby")

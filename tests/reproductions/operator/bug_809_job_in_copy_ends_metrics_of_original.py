@@ -22,9 +22,11 @@ def check_metrics(workspace):
     if not IS_CONTROL:
         workspace.run_command("dataset", "compact", "rehearsal", "--coordinator", workspace.address)
     name = f'rangesort_dataset_pending_files{{dataset="{workspace.directory}/sorted"}}'
-    for index in range(20):  # The metrics may lag.
+    for _ in range(20):  # The metrics may lag.
         metrics = workspace.read_metrics()
-        if index >= 2 and metrics.get(name) == 1:
+        # Until the copy appears, the metrics may predate its job.
+        is_current = IS_CONTROL or name.replace('/sorted"', '/rehearsal"') in metrics
+        if is_current and metrics.get(name) == 1:
             break
         time.sleep(1.1)
     return metrics.get(name) != 1, f"pending_files={metrics.get(name)} for the original, expected 1"

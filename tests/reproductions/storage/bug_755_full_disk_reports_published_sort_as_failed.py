@@ -28,7 +28,9 @@ def check_full_disk(workspace):
     process = workspace.start_process("sort", "sort", "--input", "scans", "--output", output_path,
                                       *KEY_OPTIONS, *LOCAL_OPTIONS,
                                       variables={"RANGESORT_FAULTS": f"publish.done=block:{gate}"})
-    wait_until(output_path.exists, "the output is published")
+    wait_until(lambda: any(b"point=publish.done" in path.read_bytes()
+                           for path in disk.mount_point.glob(".rangesort-sort-*/**/*.log")),
+               "the output is published")
     if not IS_CONTROL:
         fill_disk(disk.mount_point / "other.dat")
     gate.unlink()
