@@ -1,10 +1,12 @@
-"""An open bug: a job fails although its workers have the capacity."""
+"""Open bugs: a job fails or stalls although its workers have the capacity."""
+
+import re
 
 from support.checker import check_output
 from support.compressors import compress_zstd
 from support.known_bug import expect_bug, mark_known_bug
 from support.process import wait_until
-from support.records import Job, make_random_records
+from support.records import Job, create_job, make_random_records
 
 KEY = "0:10"
 
@@ -34,3 +36,21 @@ def test_scratch_of_the_documented_size_suffices_for_a_stream(cluster):
         cluster.start(1, "--scratch-limit", int(1.03 * records.size * weight / sum(weights)),
                       memory="256MiB")
     check_success_without_shortage(cluster, Job(cluster.storage, records, key=KEY))
+
+
+@mark_known_bug(696)
+def test_rounds_of_rebalancing_do_not_grow_with_the_range_count(cluster, storage):
+    """Each round queries every run, so its cost grows with the input."""
+    job = create_job(storage, make_random_records(600_000), key=KEY)
+    gate = cluster.create_gate()
+    round_counts = []
+    for range_count in (100, 100_000):
+        [worker] = cluster.start(1, memory="16MiB", faults=gate.make_rule("reduce.start"))
+        job_id = cluster.submit_job(
+            job.replace(output=f"output-{range_count}", options=("--ranges", range_count)))
+        [event] = cluster.wait_for_events(job_id, "rebalanced")
+        round_counts.append(int(re.search(r"query_rounds=(\d+)", event["message"])[1]))
+        worker.kill()
+        cluster.run_client("cancel", job_id)
+    with expect_bug():
+        assert round_counts[1] <= 2 * round_counts[0] + 2, round_counts

@@ -26,7 +26,8 @@ def check_behaviour():
     address = find_free_address()
     listener = socket.create_server(("127.0.0.1", int(address.split(":")[1])))
     client = start_process(PROGRAM, "dataset", "sync", "--coordinator", address, "--input",
-                           "in/{date}", "--output", "out", *FIXED_OPTIONS, "--connect-timeout", "10m")
+                           "in/{date}", "--output", "out", *FIXED_OPTIONS,
+                           "--connect-timeout", "10m")
     listener.accept()[0].close()  # The sync connects after its plan.
     listener.close()
     if not IS_CONTROL:
