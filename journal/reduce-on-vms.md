@@ -86,3 +86,9 @@ calculation. They were not run on 128 VMs.
   Every task and every stored run would then depend on them.
 - New workers first touch their memory in this phase. Doing so while the coordinator rebalances could hide 3.5% of
   it, but takes page cache from the runs for workers that may never reduce. Not built.
+
+## Retransmissions
+
+Question for 32 VMs. On 128, the reduce phase moved 154 GB where its runs and output account for 135. Between network namespaces
+with busy cores, 11% of the shuffle's bytes were needless TCP retransmissions. Do the VMs' tunnels show those too, and does the job
+get faster without them? Only real hosts have those queues and round-trip times.
