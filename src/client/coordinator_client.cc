@@ -85,6 +85,8 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
         causes += (causes.empty() ? "" : "; ") + get_message(error);
         if (reply.ok() && !reply->storage_error().empty()) storage_error = reply->storage_error();
       }
+      // The leader would have to confirm a new session by another write of its slow log.
+      if (stale_reply && addresses_.size() == 1) break;
       connection_.reset();
       address_index_ = (address_index_ + 1) % addresses_.size();
     }

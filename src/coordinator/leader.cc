@@ -71,18 +71,32 @@ void Leader::handle_log_progress(const state_log::LogProgress& progress) {
     log_error_ = progress.append_error;
     scheduler_.handle_log_error(log_error_);
   }
+  const bool is_newly_confirmed = progress.confirmation != completed_confirmation_;
   completed_confirmation_ = progress.confirmation;
-  while (!unconfirmed_requests_.empty()) {
-    const UnconfirmedRequest& entry = unconfirmed_requests_.front();
-    if (entry.confirmation <= progress.confirmation) {
-      confirmed_sessions_.insert(entry.session_id);
-    } else if (!is_log_blocked()) {
-      break;
-    }
-    start_request(entry.session_id, entry.request);
-    unconfirmed_requests_.pop_front();
-  }
   if (is_log_blocked()) fail_over_blocked_requests();
+  if (is_log_blocked() || is_newly_confirmed) run_confirmed_steps();
+}
+
+void Leader::run_when_confirmed(scheduler::RequestId request_id, Continuation step) {
+  const auto entry = pending_requests_.find(request_id);
+  if (entry == pending_requests_.end()) return;
+  if (entry->second.required_confirmation == 0 || is_log_blocked()) return step(*this);
+  entry->second.deferred_step = std::move(step);
+}
+
+void Leader::run_confirmed_steps() {
+  std::vector<std::pair<scheduler::RequestId, Continuation>> steps;
+  for (auto& [request_id, pending] : pending_requests_) {
+    if (pending.required_confirmation != 0 &&
+        pending.required_confirmation <= completed_confirmation_) {
+      pending.required_confirmation = 0;
+      confirmed_sessions_.insert(pending.session_id);
+    }
+    if (pending.deferred_step) {
+      steps.emplace_back(request_id, std::exchange(pending.deferred_step, nullptr));
+    }
+  }
+  for (auto& [request_id, step] : steps) run_when_confirmed(request_id, std::move(step));
 }
 
 void Leader::fail_over_blocked_requests() {
@@ -102,10 +116,16 @@ Status Leader::make_blocked_log_error() const {
 }
 
 void Leader::handle_request(scheduler::SessionId session_id, const proto::ClientRequest& request) {
-  if (confirmed_sessions_.contains(session_id) || is_log_blocked()) {
-    return start_request(session_id, request);
+  const scheduler::RequestId request_id = ++last_request_id_;
+  const bool waits_for_log = request.has_submit() || request.has_cancel_job_id();
+  PendingRequest& pending = pending_requests_[request_id];
+  pending = {session_id, waits_for_log && request.has_other_coordinators()};
+  if (is_log_blocked() && pending.fails_over) return fail_over_blocked_requests();
+  if (!confirmed_sessions_.contains(session_id) && !is_log_blocked()) {
+    pending.required_confirmation = services_.log.request_confirmation();
   }
-  unconfirmed_requests_.push_back({session_id, services_.log.request_confirmation(), request});
+  run_when_confirmed(request_id,
+                     [=](Leader& leader) { leader.start_request(request_id, request); });
 }
 
 void Leader::handle_worker_message(scheduler::SessionId session_id,
@@ -120,13 +140,8 @@ void Leader::handle_worker_message(scheduler::SessionId session_id,
   scheduler_.handle_worker_message(session_id, message);
 }
 
-void Leader::start_request(scheduler::SessionId session_id, const proto::ClientRequest& request) {
-  const scheduler::RequestId request_id = ++last_request_id_;
-  const bool waits_for_log = request.has_submit() || request.has_cancel_job_id();
-  pending_requests_[request_id] = {session_id, waits_for_log && request.has_other_coordinators()};
-  if (is_log_blocked() && pending_requests_[request_id].fails_over) {
-    fail_over_blocked_requests();
-  } else if (request.has_confirm_leader()) {
+void Leader::start_request(scheduler::RequestId request_id, const proto::ClientRequest& request) {
+  if (request.has_confirm_leader()) {
     proto::ClientReply reply;
     reply.set_epoch(epoch_);
     send_reply(request_id, std::move(reply));
@@ -166,8 +181,6 @@ void Leader::start_cancellation(scheduler::RequestId request_id,
 
 void Leader::handle_client_closed(scheduler::SessionId session_id) {
   confirmed_sessions_.erase(session_id);
-  std::erase_if(unconfirmed_requests_,
-                [&](const UnconfirmedRequest& entry) { return entry.session_id == session_id; });
   std::erase_if(pending_requests_, [&](const auto& entry) {
     if (entry.second.session_id != session_id) return false;
     entry.second.inspection.request_stop();
@@ -309,6 +322,7 @@ void Leader::send_interim_replies() {
   for (const auto& [request_id, pending] : pending_requests_) {
     proto::ClientReply reply;
     reply.set_is_interim(true);
+    reply.set_epoch(epoch_);
     if (pending.observation_index) reply.set_storage_error(storage::get_storage_retry_error());
     reply.set_batch_progress(scheduler_.compute_batch_progress(request_id));
     services_.server.send_frame(pending.session_id, make_reply_frame(std::move(reply), log_error_));

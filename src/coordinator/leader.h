@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -69,7 +68,9 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   struct PendingRequest {
     scheduler::SessionId session_id;
-    bool fails_over = false;  // Ends with kUnavailable if the state log is blocked.
+    bool fails_over = false;             // Ends with kUnavailable if the state log is blocked.
+    uint64_t required_confirmation = 0;  // Nonzero until it has confirmed the session.
+    Continuation deferred_step;          // See run_when_confirmed.
     std::optional<uint64_t> observation_index;  // While the input and output are being listed.
     bool is_dry_run = false;
     bool cancels_published_job = false;
@@ -80,14 +81,11 @@ class Leader : public std::enable_shared_from_this<Leader> {
     proto::ClientReply dry_run_reply;  // Of a dry run that waits for its probes.
   };
 
-  // A leader learns of its successor only by writing, so a session's first request waits for that.
-  struct UnconfirmedRequest {
-    scheduler::SessionId session_id;
-    uint64_t confirmation;
-    proto::ClientRequest request;
-  };
-
-  void start_request(scheduler::SessionId session_id, const proto::ClientRequest& request);
+  // A leader learns of its successor only by writing, so the scheduler gets a session's first
+  // request only after a later write, or once the log is blocked. Drops `step` if the request ends.
+  void run_when_confirmed(scheduler::RequestId request_id, Continuation step);
+  void run_confirmed_steps();
+  void start_request(scheduler::RequestId request_id, const proto::ClientRequest& request);
   void start_cancellation(scheduler::RequestId request_id, const proto::ClientRequest& request);
   void fail_over_blocked_requests();
   Status make_blocked_log_error() const;
@@ -121,7 +119,6 @@ class Leader : public std::enable_shared_from_this<Leader> {
   scheduler::Scheduler scheduler_;
 
   std::map<scheduler::RequestId, PendingRequest> pending_requests_;
-  std::deque<UnconfirmedRequest> unconfirmed_requests_;
   std::set<scheduler::SessionId> confirmed_sessions_;
   std::map<std::string, uint64_t> required_confirmations_;  // By Hello::state_record.
   uint64_t completed_confirmation_ = 0;

@@ -44,28 +44,32 @@ milliseconds get_connect_timeout(size_t address_count, size_t failure_count) {
   return milliseconds(address_count == 1 || round % 32 == 31 ? 5000 : 1000);
 }
 
-// Returns kUnavailable unless the coordinator at `address` confirms that it leads.
+// Returns kUnavailable unless the coordinator at `address` confirms that it leads, which takes a
+// write of its log. From `deadline` on, returns an interim reply instead of waiting for that.
 Result<proto::ClientReply> query_leader(const net::Address& address,
                                         const net::ClusterSecret& secret,
-                                        const proto::ClientRequest& request) {
+                                        const proto::ClientRequest& request,
+                                        Clock::time_point deadline = Clock::time_point::max()) {
   RS_ASSIGN_OR_RETURN(const auto connection,
                       rpc::MessageConnection::connect(address, secret, net::PeerRole::kClient,
                                                       kLeaderQueryTimeout));
   proto::ClientReply reply;
-  if (connection->send_message(request).ok() &&
-      connection->receive_message(reply, kLeaderQueryTimeout).ok() && reply.error_code() == 0 &&
-      !reply.may_be_stale()) {
-    return reply;
+  Status status = connection->send_message(request);
+  while (status.ok()) {
+    status = connection->receive_message(reply, kLeaderQueryTimeout);
+    if (!reply.is_interim() || Clock::now() >= deadline) break;
   }
+  if (status.ok() && reply.error_code() == 0 && !reply.may_be_stale()) return reply;
   return make_error(StatusCode::kUnavailable, "coordinator {} does not confirm that it leads",
                     net::format_address(address));
 }
 
-// Returns 0 unless the coordinator at `address` confirms that it leads.
-uint64_t query_leader_epoch(const net::Address& address, const net::ClusterSecret& secret) {
+// As query_leader, but a failure gives a reply with epoch 0.
+proto::ClientReply query_leader_epoch(const net::Address& address, const net::ClusterSecret& secret,
+                                      Clock::time_point deadline = Clock::time_point::max()) {
   proto::ClientRequest request;
   request.set_confirm_leader(true);
-  return query_leader(address, secret, request).value_or(proto::ClientReply()).epoch();
+  return query_leader(address, secret, request, deadline).value_or(proto::ClientReply());
 }
 
 class CoordinatorLink {
@@ -160,7 +164,8 @@ class CoordinatorLink {
         drain_status_ = handler_.handle_message(std::move(message));
         send_drain_result(connection, silence_timeout);
         // The session may also have ended with its coordinator.
-        if (query_leader_epoch(address, secret_) == welcome.epoch()) return absl::OkStatus();
+        if (query_leader_epoch(address, secret_).epoch() == welcome.epoch())
+          return absl::OkStatus();
         drain_report_deadline_ = Clock::now() + kDrainReportTimeout;
         return make_error(StatusCode::kUnavailable, "the result of the drain is unconfirmed");
       }
@@ -197,7 +202,11 @@ class CoordinatorLink {
   bool has_successor(const net::Address& address) {
     if (Clock::now() < next_leader_query_time_) return false;
     const bool is_replaced = std::ranges::any_of(addresses_, [&](const net::Address& other) {
-      return &other != &address && query_leader_epoch(other, secret_) != 0;
+      if (&other == &address) return false;
+      const proto::ClientReply reply =
+          query_leader_epoch(other, secret_, Clock::now() + kLeaderQueryTimeout);
+      // A higher epoch has fenced this session's leader, whether or not it is the latest.
+      return reply.epoch() > (reply.is_interim() ? highest_epoch_ : 0);
     });
     next_leader_query_time_ = Clock::now() + kLeaderQueryInterval;
     return is_replaced;

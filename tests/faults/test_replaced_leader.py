@@ -65,6 +65,16 @@ def test_replaced_leader_does_not_end_the_wait_for_a_job_that_its_successor_fini
     assert cluster.wait_for_job(job_id)["state"] == "succeeded"
 
 
+def test_leader_whose_log_write_is_late_responds_to_a_new_session(cluster):
+    log_gate = start_leader(cluster)
+    cluster.start(1)
+    job_id = cluster.run_job(create_job(cluster.storage, make_records(100)))["job_id"]
+    log_gate.close()
+    result = cluster.run_command("wait", "--coordinator", cluster.coordinators[0].address,
+                                 "--connect-timeout", "0s", job_id)
+    assert "cannot write its state log" in result.stderr
+
+
 def test_leader_without_a_successor_keeps_its_workers_and_reports_the_outage(cluster):
     log_gate = start_leader(cluster)
     gated = GatedJob(cluster)
