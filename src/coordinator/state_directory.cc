@@ -15,6 +15,7 @@
 #include "base/file_io.h"
 #include "base/logging.h"
 #include "base/random_id.h"
+#include "base/s3_url.h"
 #include "base/text_file.h"
 #include "state_log/state_marker.h"
 #include "storage/expected_mounts.h"
@@ -96,6 +97,9 @@ Result<std::string> StateDirectory::open_directory(state_log::Access access) {
   RS_RETURN_IF_ERROR(check_expected_id());
   if (access == state_log::Access::kWrite) {
     RS_RETURN_IF_ERROR(storage_.prepare_directory(resolved_url_));
+  } else if (is_s3_url(resolved_url_)) {
+    // A store is probed once, which a takeover then need not wait for. The takeover reports errors.
+    storage_.prepare_directory(resolved_url_).IgnoreError();
   }
   RS_ASSIGN_OR_RETURN(std::string cluster_id,
                       access == state_log::Access::kWrite
@@ -129,7 +133,9 @@ Status StateDirectory::save_file(const std::string& cluster_id) {
   RS_ASSIGN_OR_RETURN(const std::vector<proto::MountPoint> mount_points,
                       storage::list_mount_points(unresolved_url_));
   // After an unmount since the marker was read, the list would lack the state's mount.
-  RS_RETURN_IF_ERROR(state_log::check_state_marker(storage_, resolved_url_, cluster_id));
+  if (!is_s3_url(resolved_url_)) {
+    RS_RETURN_IF_ERROR(state_log::check_state_marker(storage_, resolved_url_, cluster_id));
+  }
   proto::MountPointList mounts;
   mounts.mutable_mount_points()->Assign(mount_points.begin(), mount_points.end());
   const std::string content = cluster_id + "\n" + mounts.SerializeAsString();

@@ -24,7 +24,7 @@ constexpr auto kLateWriteThreshold = 5s;
 constexpr auto kMaxTakeoverExtension = 60s;
 constexpr auto kFencedWriteLifetime = 15min;
 constexpr uint64_t kMinWriteBytesPerSecond = 64 * kKiB;
-// A slow poll counts once for each poll_interval that it takes, up to this: a listing of a large,
+// A slow poll counts with its duration, up to this many poll intervals: a listing of a large,
 // busy store takes a second. A takeover still needs four polls, in which a live leader can write.
 constexpr int64_t kMaxPollWeight = 3;
 
@@ -160,7 +160,7 @@ Status LogDriver::run_roles() {
 // Returns OK once the leader's segments have ceased.
 Status LogDriver::watch_leader(bool has_read_log) {
   Status previous_error;
-  for (uint32_t idle_poll_count = 0;;) {
+  for (SteadyTime::duration idle_duration{};;) {
     const SteadyTime poll_time = get_steady_time();
     const Result<bool> has_advanced = log_.read_new_segments();
     const Status& error = has_advanced.status();
@@ -176,14 +176,15 @@ Status LogDriver::watch_leader(bool has_read_log) {
         poll_time >= fenced_write_.expiry_time) {
       fenced_write_ = {};
     }
-    const auto poll_weight = static_cast<uint32_t>(std::clamp<int64_t>(
-        (get_steady_time() - poll_time) / options_.poll_interval, 1, kMaxPollWeight));
-    idle_poll_count = has_advanced.value_or(true) ? 0 : idle_poll_count + poll_weight;
-    if (idle_poll_count >= get_takeover_poll_count()) return {};
+    const auto poll_duration =
+        std::clamp<SteadyTime::duration>(get_steady_time() - poll_time, options_.poll_interval,
+                                         kMaxPollWeight * options_.poll_interval);
+    idle_duration = has_advanced.value_or(true) ? 0s : idle_duration + poll_duration;
+    if (idle_duration >= get_takeover_timeout()) return {};
 
     const SteadyTime wake_time = std::max(get_steady_time(), poll_time + options_.poll_interval);
     if (!sleep_until(wake_time)) return absl::CancelledError();
-    if (was_paused_since(wake_time)) idle_poll_count = 0;
+    if (was_paused_since(wake_time)) idle_duration = 0s;
   }
 }
 
@@ -251,6 +252,9 @@ Status LogDriver::write_records(std::vector<proto::LogRecord> records) {
     RS_RETURN_IF_ERROR(log_.append_records(std::exchange(records, {})));
     return inject_faults("after", points);
   });
+  if (status.ok() && get_steady_time() - start_time > options_.max_fast_append_duration) {
+    status = confirm_slow_append();
+  }
   // A segment that outlasts the takeover timeout is fenced. The successor will write the same
   // records, so it gets the time for that. Only the size tells such a write from a pause.
   fenced_write_.extension =
@@ -260,6 +264,15 @@ Status LogDriver::write_records(std::vector<proto::LogRecord> records) {
   fenced_write_.expiry_time = get_steady_time() + fenced_write_.extension + kFencedWriteLifetime;
   log_.take_largest_segment_bytes();  // Only later segments end the extension.
   return status;
+}
+
+Status LogDriver::confirm_slow_append() {
+  {
+    const MutexLock lock(&mutex_);
+    write_start_time_ = get_steady_time();
+  }
+  return retry_write(
+      [this, number = log_.get_segment_number()] { return log_.confirm_slow_append(number); });
 }
 
 Status LogDriver::retry_write(const std::function<Status()>& write) {
@@ -286,11 +299,11 @@ Status LogDriver::measure_write(const std::function<Status()>& write) {
 
 // If writes take longer than the takeover timeout, two coordinators would fence each other without
 // end, so this process's own slow writes extend the timeout. One slow write may be a pause.
-uint32_t LogDriver::get_takeover_poll_count() const {
+SteadyTime::duration LogDriver::get_takeover_timeout() const {
   const auto extension = std::min<SteadyTime::duration>(3 * std::ranges::min(last_write_durations_),
                                                         kMaxTakeoverExtension);
-  return options_.takeover_poll_count +
-         std::max(extension, fenced_write_.extension) / options_.poll_interval;
+  return options_.takeover_poll_count * options_.poll_interval +
+         std::max(extension, fenced_write_.extension);
 }
 
 void LogDriver::start_epoch() {

@@ -21,9 +21,12 @@ struct LogDriverOptions {
   bool standby = false;  // Otherwise the driver starts by taking over.
   std::chrono::milliseconds lease_interval{1000};
   std::chrono::milliseconds poll_interval{250};
-  // A standby takes over after this many consecutive polls without a new segment. Counting polls
-  // instead of time means that one stalled request cannot end the observation.
+  // A standby takes over after this many poll intervals without a new segment. A slow poll counts
+  // for at most three, so that one stalled request cannot end the observation.
   uint32_t takeover_poll_count = 12;
+  // A longer append needs StateLog::confirm_slow_append. Neither a takeover by a standby nor the
+  // loss and return of a store's quorum fits into a shorter one.
+  std::chrono::milliseconds max_fast_append_duration{2000};
 };
 
 struct Election {
@@ -91,9 +94,10 @@ class LogDriver {
   Result<Write> wait_for_write();
   void finish_write(size_t record_count, uint64_t confirmation);
   Status write_records(std::vector<proto::LogRecord> records);
+  Status confirm_slow_append();
   Status retry_write(const std::function<Status()>& write);
   Status measure_write(const std::function<Status()>& write);
-  uint32_t get_takeover_poll_count() const;
+  SteadyTime::duration get_takeover_timeout() const;
   void start_epoch();
   void start_compaction();
   void report_error(const Status& error);

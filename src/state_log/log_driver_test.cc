@@ -29,12 +29,14 @@ bool wait_until(const std::function<bool()>& condition) {
 class RunningDriver {
  public:
   RunningDriver(storage::Storage& storage, bool standby,
-                std::chrono::milliseconds lease_interval = 2ms)
-      : driver_(StateLog(&storage, "s3://bucket/state"),
+                std::chrono::milliseconds lease_interval = 2ms,
+                std::chrono::milliseconds max_fast_append_duration = 1h)
+      : driver_(StateLog(&storage, "s3://bucket/state", {.copies_commands = true}),
                 {.standby = standby,
                  .lease_interval = lease_interval,
                  .poll_interval = 2ms,
-                 .takeover_poll_count = 5},
+                 .takeover_poll_count = 5,
+                 .max_fast_append_duration = max_fast_append_duration},
                 threads_, [] {}) {
     threads_.start_thread([this] { driver_.run_until_stopped(); });
   }
@@ -111,6 +113,32 @@ TEST(LogDriverTest, RecordsQueuedBeforeFencingAreNotWrittenInALaterEpoch) {
   ASSERT_TRUE(successor.read_new_segments().ok());
   ASSERT_EQ(successor.get_state().worker_ids_size(), 1);
   EXPECT_EQ(successor.get_state().worker_ids(0), "current");
+}
+
+TEST(LogDriverTest, SlowAppendThatReplacesTheSuccessorsSegmentIsNotConfirmed) {
+  storage::MemoryStorage storage;
+  const std::string replaced_url = fmt::format("s3://bucket/state/{:020}.segment", 2);
+  std::atomic<bool> is_replaced = false;
+  storage.before_operation = [&](Operation operation, const std::string& url) {
+    if (operation != Operation::kCreateIfAbsent || url != replaced_url ||
+        is_replaced.exchange(true))
+      return Status();
+    StateLog successor(&storage, "s3://bucket/state");
+    RS_RETURN_IF_ERROR(successor.take_over("successor"));
+    RS_RETURN_IF_ERROR(successor.append_records({}));
+    return storage.delete_file(url);
+  };
+  RunningDriver leader(storage, /*standby=*/false, /*lease_interval=*/1h,
+                       /*max_fast_append_duration=*/0ms);
+  leader.wait_for_election();
+  leader.append_worker_id(1, "delayed");
+  LogProgress progress;
+  ASSERT_TRUE(wait_until([&] {
+    progress = leader.take_progress();
+    return progress.durable_sequence > 0 || progress.election;
+  }));
+  ASSERT_EQ(progress.epoch, 3);
+  EXPECT_EQ(progress.election->state.worker_ids_size(), 0);
 }
 
 TEST(LogDriverTest, SlowListingsShortenTheCountOfPollsBeforeATakeover) {

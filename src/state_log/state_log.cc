@@ -186,11 +186,13 @@ Status StateLog::take_over(const std::string& epoch_id, Takeover takeover) {
   }
   std::optional<uint64_t> contested_epoch;
   for (int attempt_count = 0; attempt_count < kMaxTakeoverAttemptCount; ++attempt_count) {
-    if (attempt_count > 0 && takeover == Takeover::kIfIdle) {
+    const uint64_t old_number = head_.number();
+    const bool must_yield = takeover == Takeover::kIfIdle;
+    if (attempt_count == 0 || !must_yield) RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/true));
+    if (must_yield && (attempt_count > 0 || head_.number() > old_number)) {
       return storage::make_storage_error(StatusCode::kAborted, directory_url_,
                                          "another coordinator is appending");
     }
-    RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/true));
     // A leader that appends without pause wins every race, so it is asked to stop.
     if (contested_epoch == head_.epoch()) {
       const std::string url = get_file_url(directory_url_, head_.epoch(), kTakeoverSuffix);
@@ -226,6 +228,19 @@ Status StateLog::append_records(std::vector<proto::LogRecord> records) {
 Status StateLog::check_successor_not_hidden() {
   return storage_->check_not_hidden(
       get_file_url(directory_url_, head_.number() + 1, kSegmentSuffix));
+}
+
+// The next segment decides by its checksum which of the two writers' segments a replay takes; see
+// try_restore_empty_segment. Its number is also free if the successor has compacted it.
+Status StateLog::confirm_slow_append(uint64_t segment_number) {
+  if (!options_.copies_commands) return {};
+  if (head_.number() == segment_number) RS_RETURN_IF_ERROR(append_records({}));
+  RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
+  if (listing.snapshot_number < segment_number) return {};
+  is_leader_ = false;
+  return storage::make_storage_error(StatusCode::kAborted, directory_url_,
+                                     "fenced by another coordinator's snapshot of number={}",
+                                     listing.snapshot_number);
 }
 
 Status StateLog::raise_epoch(const std::string& epoch_id, uint64_t minimum_epoch) {

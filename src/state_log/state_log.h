@@ -60,7 +60,8 @@ struct LogCompaction {
 
 enum class Takeover : uint8_t {
   kForced,  // Fences even a busy leader.
-  // Ends with is_fenced once another append wins: a cached listing makes a live leader look idle.
+  // Ends with is_fenced once it finds a new segment, or another append wins: a cached listing makes
+  // a live leader look idle.
   kIfIdle,
 };
 
@@ -73,7 +74,7 @@ class StateLog {
   StateLog(storage::Storage* storage, std::string directory_url, StateLogOptions options = {});
 
   // For a standby: replays new segments, and returns whether there were any (leases included).
-  // Costs one listing if there were none. Writes nothing.
+  // Costs one listing if there were none. Writes no file of the log.
   Result<bool> read_new_segments();
 
   // Creates the directory if needed, replays the log and appends an epoch that is above all
@@ -91,6 +92,11 @@ class StateLog {
   // For a leader that has not appended for long: returns kUnavailable if a successor's segment is
   // listed but reported as absent, so that the next append would replace it.
   Status check_successor_not_hidden();
+
+  // For the leader, after an append of `segment_number` that may have outlasted a takeover. A store
+  // that ignores If-None-Match at times may have let it replace the successor's epoch segment, so
+  // its records count only once this succeeds. Results are as for append_records.
+  Status confirm_slow_append(uint64_t segment_number);
 
   // For the leader: appends an epoch of at least `minimum_epoch` at the next segment number, after
   // any unconfirmed records. Results are as for append_records; repeat it on an unknown outcome.

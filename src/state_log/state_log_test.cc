@@ -378,6 +378,36 @@ TEST(StateLogCopyTest, CommandThatADelayedTakeoverReplacedIsRestored) {
   }
 }
 
+// With enough records the successor compacts the segment that follows the replaced one.
+TEST(StateLogCopyTest, SlowAppendThatReplacesAnEpochSegmentIsConfirmedOnlyIfAReplayHasIt) {
+  for (int record_count = 0; record_count < 10; ++record_count) {
+    SCOPED_TRACE(record_count);
+    LogDirectory directory{.checks_log_identity = false};
+    StateLog old_leader = directory.start_leader("first");
+    StateLog successor = directory.start_leader("second");
+    directory.append_and_compact(successor, record_count);
+    ASSERT_EQ(directory.storage.delete_file(fmt::format("/state/{:020}.segment", 2)), Status());
+    ASSERT_EQ(append_name(old_leader, "delayed"), Status());
+    const Status status = old_leader.confirm_slow_append(2);
+    ASSERT_EQ(is_fenced(status), record_count > 0) << status;
+    if (status.ok()) {
+      directory.confirmed_names.emplace_back("delayed");
+      EXPECT_TRUE(is_fenced(append_name(successor, "fenced")));
+    }
+    EXPECT_EQ(get_names(directory.start_leader("last")), directory.confirmed_names);
+  }
+}
+
+TEST_P(StateLogTest, StandbyYieldsToALeaderThatHasAppendedSinceTheLastPoll) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  StateLog standby = directory.open_log();
+  ASSERT_TRUE(standby.read_new_segments().ok());
+  ASSERT_EQ(leader.append_records({}), Status());
+  EXPECT_TRUE(is_fenced(standby.take_over("second", Takeover::kIfIdle)));
+  EXPECT_EQ(standby.take_over("second", Takeover::kIfIdle), Status());
+}
+
 TEST(StateLogCopyTest, TakeoverThatReplacesACommandAdoptsIt) {
   LogDirectory directory{.checks_log_identity = false};
   StateLog leader = directory.start_leader("first");

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import re
 import socket
+import threading
 import time
 
 import pytest
@@ -11,7 +13,7 @@ from support.checker import check_output
 from support.delayed_segment import replace_segment_by_delayed_put
 from support.gated_job import GatedJob
 from support.long_input_list import write_list_of_long_paths
-from support.process import wait_until
+from support.process import TIMEOUT_SECONDS, wait_until
 from support.records import KEY, create_job, make_records
 from support.s3_proxy import insert_s3_proxy
 
@@ -158,6 +160,43 @@ def test_delayed_takeover_that_replaces_a_submission_loses_no_job(cluster, stora
     cluster.start_worker()
     cluster.wait_for_job(status["job_id"])
     check_output(job)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_leader_whose_put_replaces_its_successors_segment_accepts_no_job(cluster, storage,
+                                                                        minio_server):
+    """MinIO applies such a PUT when a partition of the leader's host ends."""
+    held_paths = []
+    has_successor = threading.Event()
+
+    def forward_without_condition(request):
+        held_paths.append(re.search(r"state/\d+\.segment", request.path)[0])
+        has_successor.wait(TIMEOUT_SECONDS)
+        request.close_connection = True
+        storage.write_file(held_paths[0], request.body)
+
+    job = create_job(storage, make_records(1000))
+    cluster.reserve_standby_address()
+    direct_environment = dict(cluster.environment)
+    proxy = insert_s3_proxy(cluster, minio_server)
+    gate = cluster.create_gate()
+    leader = cluster.start_coordinator(faults=gate.make_rule("coordinator.before_log.job"))
+    submit = cluster.start_process("submit", "--coordinator", leader.address, "--detach",
+                                   *job.get_options())
+    leader.wait_for_fault("coordinator.before_log.job")
+    proxy.add_rule(r"^PUT \S*\.segment", [forward_without_condition] * 2)
+    gate.open()
+    wait_until(lambda: held_paths, "the leader sends the submission")
+    cluster.environment = direct_environment
+    successor = cluster.start_coordinator("--standby")
+    successor.wait_for_log("became leader")
+    cluster.run_command("status", "--coordinator", successor.address)  # It writes a lease.
+    has_successor.set()
+    leader.wait_for_log("became standby")
+    assert storage.get_url(job.output).encode() in storage.read_file(held_paths[0])
+    # The leader may be elected again, and then accept the job.
+    is_accepted = submit.wait_for_exit() == 0
+    assert len(cluster.run_client("status")["jobs"]) >= is_accepted
 
 
 # Writes of the state log that take long, or that a pause could interrupt.
