@@ -8,6 +8,9 @@ namespace {
 // The documented timeouts. They are not taken from the scheduler, so that a change there is
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
+// It applies to a worker that has not reached a new leader, once that has kMinArrivalCount others.
+constexpr int64_t kArrivalTimeoutMs = 2500;
+constexpr int kMinArrivalCount = 9;
 // It applies to a silence once a job with run storage has lost kChurnLossCount workers.
 constexpr int64_t kChurnLossTimeoutMs = 1150;
 constexpr size_t kChurnLossCount = 4;
@@ -311,8 +314,14 @@ void LossMonitor::update_absence(Node node) {
     const int64_t absence_ms =
         coordinator->get_silence_ms(node).value_or(coordinator->get_epoch_age_ms());
     const bool has_churn = has_run_storage_ && worker_loss_count_ >= kChurnLossCount;
-    if (absence_ms + kSampleIntervalMs < (has_churn ? kChurnLossTimeoutMs : kWorkLossTimeoutMs))
-      continue;
+    const auto has_session = [&](const auto& other) {
+      return coordinator->get_silence_ms(other->get_node()).has_value();
+    };
+    const bool is_last_to_arrive =
+        !has_session(world_.workers[node]) && absence_ms < kWorkLossTimeoutMs &&
+        std::ranges::count_if(world_.workers, has_session) >= kMinArrivalCount;
+    const int64_t timeout_ms = is_last_to_arrive ? kArrivalTimeoutMs : kWorkLossTimeoutMs;
+    if (absence_ms + kSampleIntervalMs < (has_churn ? kChurnLossTimeoutMs : timeout_ms)) continue;
     worker.absent_epochs.insert(epoch);
     if (previous_epochs.contains(epoch)) continue;
     ++worker_loss_count_;

@@ -7,6 +7,9 @@ namespace {
 
 // Fewer joins say too little about the time until the next one.
 constexpr size_t kJoinBurstCount = 16;
+// With this many connected workers for each absent one, no other leader has the cluster, and a
+// wrong verdict repeats little work.
+constexpr size_t kMinConnectedPerAbsentWorker = 9;
 
 }  // namespace
 
@@ -106,6 +109,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   departure_times_.erase(worker.get_id());
 
   if (awaited_ids_.erase(worker.get_id()) != 0) {
+    if (are_few_absent() && !has_interrupted_session_) await_deadline_ = context_.get_now();
     extend_arrival_timeout();
     const auto& known_workers = context_.get_state().known_workers();
     const auto known = known_workers.find(worker.get_id());
@@ -140,6 +144,7 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   departure_times_[worker.get_id()] = context_.get_now();
   if (is_reconnecting) {
     awaited_ids_.insert(worker.get_id());
+    has_interrupted_session_ = true;
     await_deadline_ = context_.get_now() + kPolicy.work_loss_timeout;
     return;
   }
@@ -175,6 +180,10 @@ void WorkerTable::handle_pause(Duration duration) {
   extend_arrival_timeout();
 }
 
+bool WorkerTable::are_few_absent() const {
+  return sessions_.size() >= kMinConnectedPerAbsentWorker * awaited_ids_.size();
+}
+
 void WorkerTable::extend_arrival_timeout() {
   await_deadline_ = std::max(await_deadline_, context_.get_now() + kPolicy.next_arrival_timeout);
 }
@@ -198,7 +207,8 @@ std::set<std::string> WorkerTable::take_overdue_worker_ids() {
   if (context_.get_now() < await_deadline_ || workers_.empty()) return {};
   for (const std::string& worker_id : awaited_ids_) {
     departure_times_[worker_id] = context_.get_now();
-    overdue_sequence_ = log_departure(worker_id, /*is_lost=*/true);
+    const uint64_t sequence = log_departure(worker_id, /*is_lost=*/true);
+    if (!are_few_absent()) overdue_sequence_ = sequence;
   }
   return std::exchange(awaited_ids_, {});
 }

@@ -128,6 +128,7 @@ class WorkerTable {
     uint32_t connected_count = 0;
   };
 
+  bool are_few_absent() const;
   void extend_arrival_timeout();
   // Returns the record's sequence number.
   uint64_t log_departure(const std::string& worker_id, bool is_lost);
@@ -146,9 +147,10 @@ class WorkerTable {
   Instant last_ping_time_;
   Instant await_deadline_;
   Instant min_await_time_;
+  bool has_interrupted_session_ = false;  // Such a worker always gets work_loss_timeout.
   Duration total_pause_duration_{};
   // A worker that did not arrive may have joined a successor. The append that logs its departure
-  // then fails, so no task is assigned until that record is durable.
+  // then fails, so unless few are absent, no task is assigned until that record is durable.
   uint64_t overdue_sequence_ = 0;
 };
 

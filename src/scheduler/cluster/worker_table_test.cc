@@ -40,6 +40,25 @@ TEST(WorkerTableTest, AwaitsWorkersForTheWorkLossTimeoutAndWhileOthersArrive) {
   EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"3"});
 }
 
+TEST(WorkerTableTest, AwaitsTheLastTenthOfTheWorkersOnlyForTheArrivalTimeout) {
+  for (const int absent_count : {2, 3}) {
+    proto::PersistentState state;
+    for (int index = 0; index < 20; ++index) state.add_worker_ids(std::to_string(index));
+    Context context({}, state, 0);
+    WorkerTable workers(context);
+    for (int index = absent_count; index < 20; ++index) {
+      proto::Hello hello;
+      hello.set_worker_id(std::to_string(index));
+      workers.connect_worker(index + 1, hello);
+    }
+    context.set_time(kPolicy.next_arrival_timeout.count() - 1);
+    EXPECT_EQ(workers.take_overdue_worker_ids().size(), 0);
+    context.set_time(kPolicy.next_arrival_timeout.count());
+    EXPECT_EQ(workers.take_overdue_worker_ids().size(), absent_count == 2 ? 2 : 0);
+    EXPECT_EQ(workers.is_awaiting_workers(), absent_count == 3);
+  }
+}
+
 TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLast16JoinsTook) {
   struct TestCase {
     std::string_view name;
