@@ -164,7 +164,7 @@ def test_delayed_takeover_that_replaces_a_submission_loses_no_job(cluster, stora
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
 def test_leader_whose_put_replaces_its_successors_segment_accepts_no_job(cluster, storage,
-                                                                        minio_server):
+                                                                         minio_server):
     """MinIO applies such a PUT when a partition of the leader's host ends."""
     held_paths = []
     has_successor = threading.Event()
