@@ -17,3 +17,7 @@ On S3, a job that was stopped before its manifest, and one whose manifest a user
 ## Independent review
 
 The two histories are equal, but a fix need not separate them. Left to try: an abort keeps the range files of a job that has decided to commit, and `vacuum` deletes them after the retention. A manifest that returns in that time then still has its files.
+
+## Tests
+
+- `test_abort_keeps_the_files_of_a_moved_manifest` in `tests/known_bugs/test_known_transactions.py`

@@ -27,3 +27,4 @@ None.
 ## Tests
 
 - `tests/reproductions/history/bug_593_restored_option_lost_when_epoch_is_raised.py`
+- `test_restored_option_outlasts_an_epoch_that_a_worker_ends_at_once` in `tests/faults/test_restored_state.py`. The script is marked `large`; this test gates the race, and failed three times of three with the old rule put back.

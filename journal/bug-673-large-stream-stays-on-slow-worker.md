@@ -12,4 +12,4 @@ It is what release 2.0 left of [bug 119](bug-119-restarted-reruns-and-missing-ba
 
 ## Tests
 
-With release 2.0 (85e130fe), the simulator shows it with seeds 91009665 and 17006330. [A shift of timing](simulator-checks-after-a-shift-of-timing.md) has since given every seed another history. Only the second still shows it, as an expected failure in `tests/known_bugs/test_known_repeated_work.py`.
+With release 2.0 (85e130fe), the simulator shows it with seeds 91009665 and 17006330. [A shift of timing](simulator-checks-after-a-shift-of-timing.md) has since given every seed another history. The expected failure in `tests/known_bugs/test_known_repeated_work.py` is therefore a scripted scenario, `StreamReachesTheFastWorkerWithoutARecentMap`.

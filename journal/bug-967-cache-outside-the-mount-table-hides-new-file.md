@@ -16,4 +16,4 @@ The replies equal those of a directory without the file, until the cache expires
 
 ## Tests
 
-None. This entry rests on the fixer's description, and was not reproduced.
+- `test_listing_cache_of_a_file_server_hides_no_file` in `tests/known_bugs/test_known_silent_omissions.py`

@@ -16,4 +16,5 @@ Write each log entry again under a name with its checksum, as the state log does
 
 ## Tests
 
-`ReceiptShowsThatTheNewestEntryWasReplaced` in `src/dataset/log_test.cc` shows the error. There is no expected failure.
+- `test_confirmed_expiry_survives_a_competing_entry_of_the_log` in `tests/known_bugs/test_known_datasets.py`
+- `ReceiptShowsThatTheNewestEntryWasReplaced` in `src/dataset/log_test.cc` shows the error.

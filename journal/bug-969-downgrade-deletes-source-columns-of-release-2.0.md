@@ -16,4 +16,4 @@ Neither those manifests nor the old programs can change. A command could write t
 
 ## Tests
 
-None. This entry rests on the fixer's description, and was not reproduced.
+- `test_release_1_3_keeps_the_source_columns_of_release_2_0` in `tests/known_bugs/test_known_storage.py`

@@ -16,4 +16,4 @@ Export the timestamp once for each series.
 
 ## Tests
 
-None. This entry rests on the fixer's description, and was not reproduced.
+- `test_current_series_does_not_hide_an_overdue_one` in `tests/known_bugs/test_known_monitoring.py`

@@ -16,4 +16,4 @@ Give such an alias an `orphaned` entry too, which only an acknowledgement or the
 
 ## Tests
 
-None. This entry rests on the fixer's description, and was not reproduced.
+- `test_archived_alias_is_reported_after_a_change_of_scope` in `tests/known_bugs/test_known_silent_omissions.py`

@@ -27,7 +27,7 @@ A model reviewer who wrote none of the fixes read every changed line of an exist
 - The job workload passes `:exact` for binary fields of `--unique`. That change followed a failing seed, and hid the false refusal that became bug 947. It is the documented option for such fields, and the oracle is the same.
 - The growth workload runs three chosen seeds. Seed 2 passes, but spreads its runs after 19 to 48 s, and nobody has traced why.
 - A correction of content with a copy waits for a step that takes two versions, where retraction took one. Bug 568 is thus fixed by a refusal.
-- The only script of bug 593 is marked `large`, so the default run has no test of that fix.
+- The only script of bug 593 is marked `large`. The default run has since got a test with gates.
 
 The other reversals assert a new refusal and then the same records as before. Two had no upgrade step, and got one: a header-only partition no longer fixes the columns, and `--max-bad-files` no longer omits an object that is listed but not served.
 
@@ -52,3 +52,13 @@ Each of these entries has a section "Independent review". No proposal there was 
 Another model read the tests that were changed for bugs 914, 956, 965 and 981, and for the overlapping files of `replayed-batch`. It found each as strict as before, or stricter.
 
 The chaos checker took every `state_restored` for a violation, and so failed when a random rollback had lost a confirmed cancellation and a worker revealed it. It now accepts that code only after such a cancellation. The reviewer found two gaps in the first version, which are closed and have tests: a refused `cancel` counted too, and the accepted failure hid later ones of the same job.
+
+## A further review
+
+An independent review found three changes that this page lacked. Each was confirmed in the code.
+
+| Change | Effect | Now |
+|---|---|---|
+| The simulator's scenarios no longer count the client's pause during which the job succeeds (`client_pause_ms` in `run_scenario`). | Each time limit is up to 1.5 s looser. | Kept: [that pause](simulator-checks-after-a-shift-of-timing.md) is the model client's time. |
+| Ten pinned seeds of bugs 672, 673 and 691 were removed, after they had stopped showing their bugs without a fix. | Several causes lost their test, and bug 691 its only one. | Bugs 672 and 673 have [scripted scenarios](deterministic-expected-failures.md), though not for every cause. Bug 691 has none. |
+| `test_table_seeks.py` opened only pinned URLs, which one case with `shard` needs. | No seek was tested on a plain URL. | Only that case pins its URL. |
