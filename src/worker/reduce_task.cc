@@ -32,6 +32,15 @@ constexpr size_t kMergeStepBytes = 128 * kKiB;
 
 using Merger = std::unique_ptr<sort::RecordSource>;
 
+// Returns at least 1.
+uint32_t measure_longest_cut_key(const proto::Range& range) {
+  size_t size = 1;
+  for (const proto::Window& window : range.windows()) {
+    size = std::max(size, window.interval().lower().key().size());
+  }
+  return size;
+}
+
 class RangeMerger {
  public:
   RangeMerger(const proto::ReduceTask& task, const ActiveJob& job, const WorkerResources& resources,
@@ -63,10 +72,11 @@ class RangeMerger {
     const uint64_t capacity = get_window_capacity(context.get_memory().memory_bytes,
                                                   window_unit_size_, key_size, run_count);
     memory_bytes_ = capacity * window_unit_size_;
-    limits_ = {.memory_bytes = unit_size_ * (capacity - task.range().max_count_error()),
-               .run_count = run_count,
-               .max_window_count = fetch::get_max_window_count(job.format.get_max_cut_key_size()),
-               .stored_fraction = task.stored_fraction() > 0 ? task.stored_fraction() : 1};
+    limits_ = {
+        .memory_bytes = unit_size_ * (capacity - task.range().max_count_error()),
+        .run_count = run_count,
+        .max_window_count = fetch::get_max_window_count(measure_longest_cut_key(task.range())),
+        .stored_fraction = task.stored_fraction() > 0 ? task.stored_fraction() : 1};
     for (const proto::Window& window : task.range().windows()) {
       window_sizes_bytes_.push_back(window.unit_count() * unit_size_);
       unwritten_bytes_ += window_sizes_bytes_.back();
