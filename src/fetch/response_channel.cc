@@ -1,10 +1,13 @@
 #include "fetch/response_channel.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/sendfile.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+
+#include "net/socket.h"
 
 namespace rangesort::fetch {
 
@@ -42,6 +45,11 @@ Status ResponseChannel::write_unsent_bytes() {
 Result<size_t> ResponseChannel::write_bytes(std::span<std::byte> bytes, size_t file_bytes) {
   const MutexLock lock(&mutex_);
   RS_RETURN_IF_ERROR(write_unsent_bytes());
+  const bool has_several_records = is_encrypted_ && bytes.size() > kMaxEncryptedPayloadBytes;
+  if (has_several_records) net::set_corked(socket_, true);
+  const absl::Cleanup uncork = [&] {
+    if (has_several_records) net::set_corked(socket_, false);
+  };
   size_t offset = 0;
   while (unsent_.empty() && (offset < bytes.size() || (file_bytes > 0 && open_frame_bytes_ == 0))) {
     std::byte* const payload = bytes.data() + offset;

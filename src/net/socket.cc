@@ -133,8 +133,14 @@ Result<FileDescriptor> open_listening_socket(const SocketAddress& address) {
   return socket;
 }
 
-Result<FileDescriptor> open_connecting_socket(const SocketAddress& address) {
+Result<FileDescriptor> open_connecting_socket(const SocketAddress& address, int min_window_bytes) {
   RS_ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(address));
+  if (min_window_bytes > 0) {
+    // Linux grows the buffer to hold the low-water mark. Unlike SO_RCVBUF, that is not limited by
+    // net.core.rmem_max, and the buffer can still grow by itself.
+    set_socket_option(socket.get(), SOL_SOCKET, SO_RCVLOWAT, min_window_bytes);
+    set_socket_option(socket.get(), SOL_SOCKET, SO_RCVLOWAT, 1);
+  }
   if (::connect(socket.get(), get_pointer(address), address.size) != 0 && errno != EINPROGRESS) {
     return make_socket_error(errno, "connect");
   }
@@ -188,6 +194,10 @@ bool is_peer_same_user(int socket) {
 
 void enlarge_send_buffer(int socket) {
   set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
+}
+
+void set_corked(int socket, bool is_corked) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0);
 }
 
 bool wait_for_socket(int socket, short events, std::chrono::steady_clock::time_point deadline) {

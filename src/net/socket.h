@@ -33,8 +33,10 @@ SocketAddress make_unix_address(std::string_view name);
 
 Result<FileDescriptor> open_listening_socket(const SocketAddress& address);
 
-// Starts to connect. A failure can also surface in the first read or write.
-Result<FileDescriptor> open_connecting_socket(const SocketAddress& address);
+// Starts to connect. A failure can also surface in the first read or write. A TCP socket receives
+// up to `min_window_bytes` from the start, without waiting for the application to read.
+Result<FileDescriptor> open_connecting_socket(const SocketAddress& address,
+                                              int min_window_bytes = 0);
 
 struct ConnectedSocket {
   FileDescriptor socket;
@@ -60,6 +62,10 @@ bool is_peer_same_user(int socket);
 
 // Unix sockets do not size their send buffers by themselves, as TCP sockets do.
 void enlarge_send_buffer(int socket);
+
+// While a TCP socket is corked, it sends only full segments. MSG_MORE lasts only until the next
+// acknowledgment arrives. Measurements: journal/shuffle-packets.md.
+void set_corked(int socket, bool is_corked);
 
 // Waits for poll(2) `events`, an error or a hang-up. Returns false at the deadline.
 bool wait_for_socket(int socket, short events, std::chrono::steady_clock::time_point deadline);

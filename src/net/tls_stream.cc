@@ -8,6 +8,10 @@
 namespace rangesort::net {
 namespace {
 
+// Holds a typical response. With a smaller window, TCP withholds an acknowledgment until the
+// reducer reads, and the holder repeats its last segment meanwhile: journal/shuffle-packets.md.
+constexpr int kMinFetchWindowBytes = 1 << 19;
+
 class TlsStream final : public TlsSocket {
  public:
   TlsStream(FileDescriptor socket, TlsSession session, bool defers_last_handshake_message)
@@ -55,9 +59,11 @@ class TlsStream final : public TlsSocket {
 Result<std::unique_ptr<Stream>> connect_tls_stream(const SocketAddress& address,
                                                    const TlsContext& context,
                                                    const Preamble& preamble) {
-  RS_ASSIGN_OR_RETURN(FileDescriptor socket, open_connecting_socket(address));
+  const bool is_fetch = preamble.role == PeerRole::kFetch;
+  RS_ASSIGN_OR_RETURN(FileDescriptor socket,
+                      open_connecting_socket(address, is_fetch ? kMinFetchWindowBytes : 0));
   return std::make_unique<TlsStream>(std::move(socket), context.create_client_session(preamble),
-                                     preamble.role == PeerRole::kFetch);
+                                     is_fetch);
 }
 
 std::unique_ptr<Stream> accept_tls_stream(FileDescriptor socket, const TlsContext& context) {
