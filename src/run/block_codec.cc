@@ -213,7 +213,7 @@ Status decode_verified_records(std::span<const std::byte> bytes, const BlockHead
     return {};
   }
   if (header.codec == BlockCodec::kRows) {
-    const auto rows = RowPayloadReader::open(payload, record_bytes, workspace);
+    auto rows = RowPayloadReader::open(payload, record_bytes, workspace);
     if (rows && rows->try_decode_rows(first_row, output)) return {};
     return make_decoding_error("invalid row block", header);
   }
@@ -281,19 +281,9 @@ Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t
   return reader;
 }
 
-// The encoder has compared each key with the one that this computes, and the checksum has matched.
-void BlockReader::decode_rows(uint64_t offset, std::span<std::byte> output) const {
-  RS_CHECK(rows_->try_decode_rows(offset, output));
-}
-
 const std::byte* BlockReader::read_record(uint64_t ordinal, size_t prefix_bytes) {
   const uint64_t row = ordinal - address_.first_ordinal;
-  RS_CHECK(row < header_.record_count);
-  if (rows_) {
-    const uint64_t row_end = *std::ranges::upper_bound(rows_->get_row_offsets(), row);
-    decode_rows(row, record_buffer_.first(row_end - row));
-    return record_buffer_.data();
-  }
+  RS_CHECK(row < header_.record_count && !rows_);
   if (header_.codec != BlockCodec::kFast) return &payload_[row * record_size_];
   decode_prefixes(ordinal, ordinal + 1, prefix_bytes);
   return &record_buffer_[(ordinal - decoded_.begin_ordinal) * record_size_];
@@ -311,6 +301,11 @@ void BlockReader::decode_prefixes(uint64_t begin_ordinal, uint64_t end_ordinal,
   columnar::decode_prefixes(get_columns(), first_row, prefix_bytes,
                             {record_buffer_.data(), record_size_, row_count}, workspace_);
   decoded_ = {begin_ordinal, end_ordinal, prefix_bytes};
+}
+
+std::string_view BlockReader::read_row_key(uint64_t ordinal) {
+  return rows_ ? rows_->read_key(ordinal - address_.first_ordinal)
+               : sort::Row(read_record(ordinal)).get_key();
 }
 
 std::vector<uint16_t> BlockReader::list_row_offsets() const {
@@ -352,7 +347,8 @@ BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordina
     return write_header(row_count, payload_bytes, header_.codec, address, output, offsets);
   }
   if (rows_) {
-    decode_rows(first_row, payload.first(record_bytes));
+    // The encoder has compared each key with the one that this computes, and the checksum matched.
+    RS_CHECK(rows_->try_decode_rows(first_row, payload.first(record_bytes)));
   } else {
     columnar::decode_records(get_columns(), first_row, {payload.data(), record_size_, row_count},
                              workspace_);

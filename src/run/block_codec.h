@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/sizes.h"
@@ -123,7 +124,9 @@ class BlockReader {
   // Prepares calls of read_record for these records. 64 of them take as long as two such calls.
   void decode_prefixes(uint64_t begin_ordinal, uint64_t end_ordinal, size_t prefix_bytes);
 
-  // The next two are for rows. For them, read_record returns the row that starts at `ordinal`.
+  // Rows have the next three instead of those two.
+  // Returns the key of the row that starts at `ordinal`. It is valid like a record.
+  std::string_view read_row_key(uint64_t ordinal);
   // Returns the offset of each row, or none unless the block has whole rows.
   std::vector<uint16_t> list_row_offsets() const;
   // Returns the size of the row that starts the block, or 0 unless it exceeds the block.
@@ -136,8 +139,6 @@ class BlockReader {
 
  private:
   columnar::Payload get_columns() const { return {payload_, record_size_, header_.record_count}; }
-
-  void decode_rows(uint64_t offset, std::span<std::byte> output) const;
 
   BlockHeader header_;
   BlockAddress address_;

@@ -95,8 +95,7 @@ std::optional<RowPayloadReader> RowPayloadReader::open(std::span<const std::byte
                                                        std::span<std::byte> workspace) {
   RowPayloadHeader header{};
   if (!try_read_bytes(payload, std::as_writable_bytes(std::span(&header, 1)))) return std::nullopt;
-  RowPayloadReader reader;
-  RowLayout& layout = reader.layout_;
+  RowLayout layout;
   layout.slot_widths.resize(header.slot_count);
   layout.key_rules.resize(header.key_rule_count);
   if (!try_read_bytes(payload, std::as_writable_bytes(std::span(layout.slot_widths))) ||
@@ -105,10 +104,12 @@ std::optional<RowPayloadReader> RowPayloadReader::open(std::span<const std::byte
       header.row_count > kMaxRowCount || header.row_count * layout.get_width() > kMaxTableBytes) {
     return std::nullopt;
   }
+  const size_t width = layout.get_width();
+  RowPayloadReader reader(std::move(layout));
   reader.verbatim_rows_ = payload.first(header.verbatim_bytes);
-  reader.columns_ = {payload.subspan(header.verbatim_bytes), layout.get_width(), header.row_count};
+  reader.columns_ = {payload.subspan(header.verbatim_bytes), width, header.row_count};
   reader.workspace_ = workspace.first(kCodecWorkspaceBytes);
-  if (!columnar::decode_records(reader.columns_, 0, {workspace.data(), layout.get_width(), 0},
+  if (!columnar::decode_records(reader.columns_, 0, {workspace.data(), width, 0},
                                 reader.workspace_)) {
     return std::nullopt;
   }
@@ -122,7 +123,13 @@ std::optional<RowPayloadReader> RowPayloadReader::open(std::span<const std::byte
   for (size_t row = 0; row < table.row_count; ++row) {
     const size_t row_bytes = RowConverter::get_row_bytes(table.get_row(row));
     if (row_bytes < sort::kRowHeaderBytes) return std::nullopt;
-    if (RowConverter::is_verbatim(table.get_row(row))) verbatim_offset += row_bytes;
+    if (RowConverter::is_verbatim(table.get_row(row))) {
+      if (verbatim_offset + row_bytes > header.verbatim_bytes ||
+          !sort::has_whole_rows(reader.verbatim_rows_.subspan(verbatim_offset, row_bytes))) {
+        return std::nullopt;
+      }
+      verbatim_offset += row_bytes;
+    }
     reader.row_offsets_[row + 1] = offset += row_bytes;
     reader.verbatim_offsets_[row + 1] = verbatim_offset;
   }
@@ -137,19 +144,19 @@ std::optional<size_t> RowPayloadReader::find_row(size_t offset) const {
 }
 
 columnar::MutableTable RowPayloadReader::decode_table(size_t first_row, size_t row_count,
-                                                      size_t prefix_bytes) const {
+                                                      size_t prefix_bytes) {
+  key_fields_ = {};
   const columnar::MutableTable table = {&workspace_[workspace_.size() / 2], columns_.record_size,
                                         row_count};
   columnar::decode_prefixes(columns_, first_row, prefix_bytes, table, workspace_);
   return table;
 }
 
-bool RowPayloadReader::try_decode_rows(size_t offset, std::span<std::byte> output) const {
+bool RowPayloadReader::try_decode_rows(size_t offset, std::span<std::byte> output) {
   const std::optional<size_t> first_row = find_row(offset);
   const std::optional<size_t> end_row = find_row(offset + output.size());
   if (!first_row || !end_row) return false;
   const columnar::Table table = decode_table(*first_row, *end_row - *first_row, SIZE_MAX);
-  RowConverter converter(layout_);
   for (size_t row = *first_row; row < *end_row; ++row) {
     const std::byte* const padded = table.get_row(row - *first_row);
     const std::span<std::byte> bytes =
@@ -157,23 +164,35 @@ bool RowPayloadReader::try_decode_rows(size_t offset, std::span<std::byte> outpu
     if (RowConverter::is_verbatim(padded)) {
       std::ranges::copy(verbatim_rows_.subspan(verbatim_offsets_[row], bytes.size()),
                         bytes.begin());
-      if (!sort::has_whole_rows(bytes)) return false;
-    } else if (!converter.try_restore_row(padded, bytes)) {
+    } else if (!converter_.try_restore_row(padded, bytes)) {
       return false;
     }
   }
   return true;
 }
 
+std::string_view RowPayloadReader::read_key(size_t offset) {
+  if (key_fields_.row_count == 0) {
+    key_fields_ = decode_table(0, columns_.record_count, converter_.get_key_prefix_bytes());
+  }
+  const size_t row = find_row(offset).value();
+  const std::byte* const padded = key_fields_.get_row(row);
+  return RowConverter::is_verbatim(padded)
+             ? sort::Row(&verbatim_rows_[verbatim_offsets_[row]]).get_key()
+             : converter_.restore_key(padded);
+}
+
 size_t RowPayloadReader::write_slice(size_t begin_offset, size_t end_offset,
-                                     std::span<std::byte> output) const {
+                                     std::span<std::byte> output) {
+  key_fields_ = {};
   const std::optional<size_t> first_row = find_row(begin_offset);
   const std::optional<size_t> end_row = find_row(end_offset);
   if (!first_row || !end_row) return 0;
   const std::span<const std::byte> verbatim_rows =
       verbatim_rows_.first(verbatim_offsets_[*end_row]).subspan(verbatim_offsets_[*first_row]);
   std::span<std::byte> rest = output;
-  if (!try_write_header(layout_, *end_row - *first_row, verbatim_rows.size(), rest)) return 0;
+  if (!try_write_header(converter_.get_layout(), *end_row - *first_row, verbatim_rows.size(), rest))
+    return 0;
   std::ranges::copy(verbatim_rows, take_prefix(rest, verbatim_rows.size()).begin());
   const size_t column_bytes =
       columnar::slice_records(columns_, *first_row, *end_row - *first_row, rest, workspace_);

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "columnar/codec.h"
@@ -41,8 +42,8 @@ class PaddedRows {
 // Reads parts of a payload. Offsets are those in the decoded rows. Not thread-safe.
 class RowPayloadReader {
  public:
-  // Returns nothing unless `payload` is valid and has rows of `size_bytes` in all. `payload` must
-  // outlive the reader. `workspace` may be used otherwise between calls.
+  // Returns nothing unless `payload` is valid and has rows of `size_bytes` in all. `payload` and
+  // `workspace` must stay unchanged while the reader is used.
   static std::optional<RowPayloadReader> open(std::span<const std::byte> payload, size_t size_bytes,
                                               std::span<std::byte> workspace);
 
@@ -50,23 +51,29 @@ class RowPayloadReader {
   std::span<const uint32_t> get_row_offsets() const { return row_offsets_; }
 
   // Returns false unless whole rows from `offset` fill `output`.
-  bool try_decode_rows(size_t offset, std::span<std::byte> output) const;
+  bool try_decode_rows(size_t offset, std::span<std::byte> output);
+
+  // Returns the key of the row that starts at `offset`. It is valid until the next call of any
+  // method. The first call decodes the fields of all keys.
+  std::string_view read_key(size_t offset);
 
   // Writes a payload with the rows between two offsets. Returns its size, or 0 if it exceeds
   // `output`, or unless rows start and end there.
-  size_t write_slice(size_t begin_offset, size_t end_offset, std::span<std::byte> output) const;
+  size_t write_slice(size_t begin_offset, size_t end_offset, std::span<std::byte> output);
 
  private:
-  std::optional<size_t> find_row(size_t offset) const;
-  columnar::MutableTable decode_table(size_t first_row, size_t row_count,
-                                      size_t prefix_bytes) const;
+  explicit RowPayloadReader(RowLayout layout) : converter_(std::move(layout)) {}
 
-  RowLayout layout_;
+  std::optional<size_t> find_row(size_t offset) const;
+  columnar::MutableTable decode_table(size_t first_row, size_t row_count, size_t prefix_bytes);
+
+  RowConverter converter_;
   std::span<const std::byte> verbatim_rows_;
   columnar::Payload columns_;
   std::vector<uint32_t> row_offsets_;
   std::vector<uint32_t> verbatim_offsets_;  // Likewise, in verbatim_rows_.
   std::span<std::byte> workspace_;
+  columnar::Table key_fields_;  // Of all rows, or empty.
 };
 
 }  // namespace rangesort::run

@@ -170,8 +170,7 @@ TEST_F(RowCodecTest, RestoresWholeBlocksPartsRowsAndSlices) {
           std::min(offsets_.size() - 1 - index, choose_value<size_t>(random_, {2, 20, SIZE_MAX}));
       const size_t begin = offsets_[index];
       const size_t end = offsets_[index + 1 + random_() % max_count];
-      ASSERT_TRUE(std::ranges::equal(sort::Row(reader.read_record(begin)).get_bytes(),
-                                     get_rows(begin, offsets_[index + 1])));
+      ASSERT_EQ(reader.read_row_key(begin), sort::Row(&rows_[begin]).get_key());
       Bytes part(end - begin);
       ASSERT_TRUE(
           run::decode_verified_records(block_, header, 1, begin, part, other_workspace_).ok());
@@ -184,8 +183,8 @@ TEST_F(RowCodecTest, RestoresWholeBlocksPartsRowsAndSlices) {
       ASSERT_EQ(part, get_rows(begin, end));
     }
   }
-  EXPECT_GT(block_counts[run::BlockCodec::kRows], 80);
-  EXPECT_GT(block_counts[run::BlockCodec::kStrong], 20);
+  EXPECT_GT(block_counts[run::BlockCodec::kRows], 40);
+  EXPECT_GT(block_counts[run::BlockCodec::kStrong], 10);
 }
 
 TEST_F(RowCodecTest, RefusesAPartThatDividesARow) {

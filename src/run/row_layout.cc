@@ -8,29 +8,18 @@
 #include <cstring>
 #include <numeric>
 
-#include "columnar/table.h"
-
 namespace rangesort::run {
 namespace {
 
 using columnar::load_value;
 using columnar::store_value;
 
-constexpr size_t kFormOffset = 2;
 constexpr size_t kSourceOffset = 3;
 constexpr size_t kSlotsOffset = 7;
-
-// A form is one of these, with kHasSource. A shared key adds the size of the rest of its record.
-constexpr uint8_t kVerbatim = 0;
-constexpr uint8_t kComputedKey = 1;
-constexpr uint8_t kSharedKey = 2;
-constexpr uint8_t kHasSource = 0x80;
 
 constexpr size_t kVectorBytes = 16;
 constexpr size_t kMaskBytes = 64;
 
-// The start of each field, and the end of the last.
-using FieldOffsets = std::array<uint16_t, RowLayout::kMaxSlotCount + 1>;
 // Holds a record, and what a conversion may access after it.
 using RecordBuffer = std::array<char, RowLayout::kMaxWidth + kMaskBytes>;
 
@@ -265,20 +254,32 @@ RowLayout learn_row_layout(std::span<const std::byte> rows) {
   return sort::has_whole_rows(rows) ? LayoutLearner(rows).learn_layout() : RowLayout();
 }
 
-size_t RowConverter::get_row_bytes(const std::byte* padded) { return load_value<uint16_t>(padded); }
-
-bool RowConverter::is_verbatim(const std::byte* padded) {
-  return (load_value<uint8_t>(padded + kFormOffset) & ~kHasSource) == kVerbatim;
-}
-
 void RowConverter::mark_verbatim(size_t row_bytes, std::byte* padded) {
   store_value<uint16_t>(padded, row_bytes);
   padded[kFormOffset] &= std::byte{kHasSource};
 }
 
-std::string_view RowConverter::build_key(const char* record, const uint16_t* field_offsets) {
+RowConverter::RowConverter(RowLayout layout)
+    : layout_(std::move(layout)), record_(layout_.get_width() + kMaskBytes) {
+  for (const KeyRule& rule : layout_.key_rules) {
+    key_slot_count_ = std::max<size_t>(key_slot_count_, rule.slot_index + 1);
+  }
+  if (layout_.key_rules.empty()) key_slot_count_ = layout_.slot_widths.size();
+}
+
+size_t RowConverter::get_key_prefix_bytes() const {
+  const std::span<const uint8_t> widths = std::span(layout_.slot_widths).first(key_slot_count_);
+  return std::accumulate(widths.begin(), widths.end(), kSlotsOffset);
+}
+
+std::string_view RowConverter::build_key(std::string_view record, uint8_t form) {
+  if (layout_.key_rules.empty()) {
+    return record.substr(0, record.size() - ((form & ~kHasSource) - kPadded));
+  }
   key_.clear();
-  for (const KeyRule& rule : layout_.key_rules) add_key_field(rule, record, field_offsets, key_);
+  for (const KeyRule& rule : layout_.key_rules) {
+    add_key_field(rule, record.data(), field_offsets_.data(), key_);
+  }
   return key_.get_key();
 }
 
@@ -287,23 +288,18 @@ bool RowConverter::try_pad_row(std::span<const std::byte> rows, std::byte* padde
   const sort::Row row(rows.data());
   const std::string_view key = row.get_key();
   std::string_view record = get_text(row.get_record());
-  if (record.empty() || record.size() > RowLayout::kMaxWidth) return false;
-  RecordBuffer buffer;
+  if (record.empty() || record.size() + kMaskBytes > record_.size()) return false;
   if (rows.size() < row.get_size_bytes() + kMaskBytes) {
-    record = {buffer.data(), record.copy(buffer.data(), record.size())};
-    std::fill_n(&buffer[record.size()], kMaskBytes, 0);
+    record = {record_.data(), record.copy(record_.data(), record.size())};
   }
   const std::span<const uint8_t> widths = layout_.slot_widths;
-  FieldOffsets offsets;
-  if (!try_split_record(record, layout_.delimiter, widths.size(), offsets)) return false;
-
-  size_t form = kComputedKey;
-  if (row.has_shared_key()) {
-    form = kSharedKey + record.size() - key.size();
-    if (form >= kHasSource) return false;
-  } else if (build_key(record.data(), offsets.data()) != key) {
+  const FieldOffsets& offsets = field_offsets_;
+  if (row.has_shared_key() != layout_.key_rules.empty() ||
+      !try_split_record(record, layout_.delimiter, widths.size(), field_offsets_)) {
     return false;
   }
+  const size_t form = kPadded + (row.has_shared_key() ? record.size() - key.size() : 0);
+  if (row.has_shared_key() ? form >= kHasSource : build_key(record, form) != key) return false;
   store_value<uint16_t>(padded, row.get_size_bytes());
   store_value<uint8_t>(padded + kFormOffset, form | (row.has_source() ? kHasSource : 0));
   store_value<uint32_t>(padded + kSourceOffset, row.get_source());
@@ -326,31 +322,35 @@ bool RowConverter::try_pad_row(std::span<const std::byte> rows, std::byte* padde
   return true;
 }
 
-bool RowConverter::try_restore_row(const std::byte* padded, std::span<std::byte> output) {
-  RecordBuffer buffer;
-  FieldOffsets offsets;
-  const std::span<const uint8_t> widths = layout_.slot_widths;
+std::string_view RowConverter::join_slots(const std::byte* padded, size_t slot_count) {
+  char* const record = record_.data();
+  const std::span<const uint8_t> widths = std::span(layout_.slot_widths).first(slot_count);
   const std::byte* slot = padded + kSlotsOffset;
   size_t size = 0;
   for (size_t index = 0; index < widths.size(); ++index) {
     const size_t width = widths[index];
-    offsets[index] = size;
+    field_offsets_[index] = size;
     for (size_t offset = 0; offset < width; offset += kVectorBytes) {
       const auto bytes = load_value<__m128i>(slot + offset);
-      store_value(&buffer[size], bytes);
+      store_value(record + size, bytes);
       size += std::countr_zero(find_bytes(bytes, 0) |
                                uint64_t{1} << std::min(width - offset, kVectorBytes));
     }
     slot += width;
   }
-  offsets[widths.size()] = size;
+  field_offsets_[slot_count] = size;
+  return {record, size};
+}
 
-  sort::RowContent row = {.record = {buffer.data(), size}};
+std::string_view RowConverter::restore_key(const std::byte* padded) {
+  return build_key(join_slots(padded, key_slot_count_), load_value<uint8_t>(padded + kFormOffset));
+}
+
+bool RowConverter::try_restore_row(const std::byte* padded, std::span<std::byte> output) {
   const auto form = load_value<uint8_t>(padded + kFormOffset);
+  sort::RowContent row = {.record = join_slots(padded, layout_.slot_widths.size())};
+  row.key = build_key(row.record, form);
   if ((form & kHasSource) != 0) row.source = load_value<uint32_t>(padded + kSourceOffset);
-  const size_t key_form = form & ~kHasSource;
-  row.key = key_form == kComputedKey ? build_key(buffer.data(), offsets.data())
-                                     : row.record.substr(0, size - (key_form - kSharedKey));
   if (row.get_row_bytes() != output.size()) return false;
   sort::Row::write(row, output);
   return true;

@@ -5,13 +5,14 @@
 // field. A slot has the field with its delimiter, and then zeros.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "columnar/table.h"
 #include "sort/row.h"
 #include "sort/typed_key.h"
 
@@ -42,6 +43,9 @@ struct RowLayout {
   bool is_valid() const;
 };
 
+// The start of each field, and the end of the last.
+using FieldOffsets = std::array<uint16_t, RowLayout::kMaxSlotCount + 1>;
+
 // Returns an empty layout unless `rows` are whole, and one suits most of them.
 RowLayout learn_row_layout(std::span<const std::byte> rows);
 
@@ -53,23 +57,45 @@ class RowConverter {
   // The memory after a padded record that a conversion may access.
   static constexpr size_t kSlackBytes = 16;
 
-  static size_t get_row_bytes(const std::byte* padded);
+  static size_t get_row_bytes(const std::byte* padded) {
+    return columnar::load_value<uint16_t>(padded);
+  }
   // Whether the padded record only stands for a row that is stored elsewhere.
-  static bool is_verbatim(const std::byte* padded);
+  static bool is_verbatim(const std::byte* padded) {
+    return (columnar::load_value<uint8_t>(padded + kFormOffset) & ~kHasSource) == kVerbatim;
+  }
   static void mark_verbatim(size_t row_bytes, std::byte* padded);
 
-  // `layout` is valid, and outlives the converter.
-  explicit RowConverter(const RowLayout& layout) : layout_(layout) {}
+  // Requires: `layout` is valid.
+  explicit RowConverter(RowLayout layout);
 
-  // Converts the whole row that starts `rows`. Returns false if restore_row would not restore it.
+  const RowLayout& get_layout() const { return layout_; }
+  // The start of a padded record that restore_key reads.
+  size_t get_key_prefix_bytes() const;
+
+  // Converts the whole row that starts `rows`. Returns false if try_restore_row would not restore
+  // it.
   bool try_pad_row(std::span<const std::byte> rows, std::byte* padded);
   // Returns false unless the row fills `output`. Requires: `padded` is not verbatim.
   bool try_restore_row(const std::byte* padded, std::span<std::byte> output);
+  // The result is valid until the next call of any method. Requires: `padded` is not verbatim.
+  std::string_view restore_key(const std::byte* padded);
 
  private:
-  std::string_view build_key(const char* record, const uint16_t* field_offsets);
+  static constexpr size_t kFormOffset = 2;
+  // A form is one of these, with kHasSource. A shared key adds the size of the rest of its record.
+  static constexpr uint8_t kVerbatim = 0;
+  static constexpr uint8_t kPadded = 1;
+  static constexpr uint8_t kHasSource = 0x80;
 
-  const RowLayout& layout_;
+  // Sets record_ and field_offsets_.
+  std::string_view join_slots(const std::byte* padded, size_t slot_count);
+  std::string_view build_key(std::string_view record, uint8_t form);
+
+  RowLayout layout_;
+  size_t key_slot_count_ = 0;  // Up to the last that the key needs.
+  std::vector<char> record_;
+  FieldOffsets field_offsets_{};
   sort::KeyBuilder key_;
 };
 

@@ -61,15 +61,14 @@ struct RunReader::OpenBlock {
   // Returns the truncated key of the row that holds `ordinal`.
   std::string_view find_row_key(uint64_t ordinal) {
     const uint16_t offset = std::ranges::upper_bound(row_offsets, ordinal - begin.ordinal)[-1];
-    return sort::truncate_key(sort::Row(reader.read_record(begin.ordinal + offset)).get_key());
+    return sort::truncate_key(reader.read_row_key(begin.ordinal + offset));
   }
 
   bool is_left_of_cut(const sort::RecordFormat& format, uint32_t run_id, size_t index,
                       const sort::Cut& cut) {
     const uint64_t ordinal = get_ordinal(index);
     return format.has_rows()
-               ? sort::is_left_of_cut(sort::Row(reader.read_record(ordinal)).get_key(), run_id,
-                                      ordinal, cut)
+               ? sort::is_left_of_cut(reader.read_row_key(ordinal), run_id, ordinal, cut)
                : sort::is_left_of_cut(format.get_layout(),
                                       read_key_fields(format.get_layout(), ordinal), run_id,
                                       ordinal, cut);
