@@ -43,16 +43,35 @@ int64_t find_first_commit_unix_ms(const proto::Partition& partition) {
   return unix_ms == INT64_MAX ? 0 : unix_ms;
 }
 
-// Names that are no dates have no order in time.
-int64_t find_last_partition_unix_ms(std::span<const proto::Partition* const> partitions) {
-  int64_t last_unix_ms = 0;
-  for (const proto::Partition* const partition : partitions) {
-    const int64_t unix_ms = find_first_commit_unix_ms(*partition);
+// Describes the series whose next date is due first, among those whose last date has not expired.
+// Without one, it describes the newest output, since other names have no order in time.
+void set_schedule(const proto::DatasetSettings& settings,
+                  std::span<const proto::Partition* const> partitions, DatasetSummary& summary) {
+  const auto apply_default = [](int64_t interval_ms) {
+    return interval_ms > 0 ? interval_ms : kDefaultExpectedInterval.count();
+  };
+  summary.expected_interval_ms = apply_default(settings.expected_interval_ms());
+  summary.last_partition_unix_ms = 0;
+  int64_t due_unix_ms = INT64_MAX;
+  std::set<std::string_view> seen_series;
+  std::set<std::string_view> seen_templates;
+  for (size_t index = partitions.size(); index-- > 0;) {
+    const proto::Partition& partition = *partitions[index];
+    const int64_t unix_ms = find_first_commit_unix_ms(partition);
     if (unix_ms == 0) continue;
-    last_unix_ms =
-        dataset::is_date_key(partition->key()) ? unix_ms : std::max(last_unix_ms, unix_ms);
+    const bool is_new_series = seen_series.insert(partition.series()).second;
+    const bool is_last = seen_templates.insert(partition.name_template()).second && is_new_series;
+    const int64_t interval_ms =
+        apply_default(dataset::find_expected_interval_ms(settings, partition.series()));
+    if (is_last && dataset::is_date_key(partition.key()) && !partition.is_expired() &&
+        unix_ms + interval_ms < due_unix_ms) {
+      due_unix_ms = unix_ms + interval_ms;
+      summary.last_partition_unix_ms = unix_ms;
+      summary.expected_interval_ms = interval_ms;
+    } else if (due_unix_ms == INT64_MAX) {
+      summary.last_partition_unix_ms = std::max(summary.last_partition_unix_ms, unix_ms);
+    }
   }
-  return last_unix_ms;
 }
 
 // Whether it lacks only what its open transaction sorts, and a job or a command works on that.
@@ -86,9 +105,7 @@ Result<DatasetSummary> read_summary(DatasetSummary summary) {
   summary.version = snapshot.version();
   summary.version_unix_ms = snapshot.unix_ms();
   summary.partition_count = partitions.size();
-  const int64_t interval_ms = snapshot.settings().expected_interval_ms();
-  summary.expected_interval_ms = interval_ms > 0 ? interval_ms : kDefaultExpectedInterval.count();
-  summary.last_partition_unix_ms = find_last_partition_unix_ms(partitions);
+  set_schedule(snapshot.settings(), partitions, summary);
   for (size_t index = partitions.size(); index-- > 0;) {
     const proto::Partition& partition = *partitions[index];
     RS_ASSIGN_OR_RETURN(const bool has_transaction, is_sorting(summary, snapshot, partition));

@@ -1,5 +1,7 @@
 #include "dataset/partition_status.h"
 
+#include <algorithm>
+
 #include "base/parallel.h"
 #include "base/shell_quoting.h"
 #include "dataset/pending_report.h"
@@ -46,6 +48,14 @@ Result<std::vector<PartitionStatus>> inspect_partitions(
   };
   RS_RETURN_IF_ERROR(run_in_parallel(partitions.size(), kStorageConcurrency, inspect_partition));
   return statuses;
+}
+
+int64_t find_expected_interval_ms(const proto::DatasetSettings& settings,
+                                  const std::string& series) {
+  const auto& intervals = settings.series_intervals();
+  const auto own = std::ranges::find(intervals, series, &proto::SeriesInterval::series);
+  if (own != intervals.end()) return own->interval_ms();
+  return intervals.empty() ? settings.expected_interval_ms() : settings.default_interval_ms();
 }
 
 }  // namespace rangesort::dataset

@@ -21,4 +21,8 @@ Result<std::vector<PartitionStatus>> inspect_partitions(
     const std::string& root_url, const proto::DatasetSnapshot& snapshot,
     std::span<const proto::Partition* const> partitions, bool checks_outputs);
 
+// Returns 0 if no command has declared one.
+int64_t find_expected_interval_ms(const proto::DatasetSettings& settings,
+                                  const std::string& series);
+
 }  // namespace rangesort::dataset

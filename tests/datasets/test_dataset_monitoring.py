@@ -116,3 +116,19 @@ def test_files_are_pending_if_no_coordinator_answers(cluster, path):
     wait_for_metrics(api, dataset, incomplete_partitions=1)
     dataset.run_sync()
     wait_for_metrics(api, dataset, incomplete_partitions=0)
+
+
+def test_series_that_is_due_first_decides_until_it_expires(cluster):
+    api, dataset, _ = sort_first_night(cluster)
+    wait_for_metrics(api, dataset, expected_interval_seconds=24 * 3600)
+    name = f"rangesort_dataset_last_partition_timestamp_seconds {dataset.url}"
+    first_time = api.get_metrics()[name]
+    other = Dataset(cluster, root="sorted/weekly-{date}", input_directory="weekly")
+    other.deliver_file(f"{SECOND}/a.dat")
+    other.run_sync("--expected-interval", "168h")
+    wait_for_metrics(api, dataset, version=dataset.get_version(),
+                     expected_interval_seconds=24 * 3600,
+                     last_partition_timestamp_seconds=first_time)
+    dataset.run_command("expire", "--partition", FIRST)
+    wait_for_metrics(api, dataset, expected_interval_seconds=168 * 3600)
+    assert api.get_metrics()[name] > first_time
