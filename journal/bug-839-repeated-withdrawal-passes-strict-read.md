@@ -1,19 +1,28 @@
 # Bug 839: repeated withdrawal passes strict read
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Corrections
+It is the remainder of [bug 994](bug-994-repeated-step-withdraws-its-correction.md), which a model tester of the fixes found.
 
-Known issue: If the withdrawal of a `replace` step is repeated after a sync has sorted the correction, it withdraws the correction too. The step's next command fails with the remedy, but `read --strict` passes without the file until then.
+## Symptom
 
-It is the remainder of [bug 994](bug-994-repeated-step-withdraws-its-correction.md), as its fix records.
+If the withdrawal of a `replace` step is repeated after a sync has sorted the correction, it withdraws the correction too, and `read --strict` passes without the file.
 
-## What is left to try
+## Cause
 
-Bind the printed withdrawal to the content or the version that it was printed for.
+A URL names its last content, so the repeat equals a deliberate withdrawal of the correction.
+
+## Fix
+
+`withdraw` refuses a file's own URL if its previous content is withdrawn and its present content is not. The override, `--as-of VERSION`, names the content of that version. Each printed step has it, so its repeat changes nothing and succeeds.
+
+## Cost
+
+A deliberate second withdrawal at one URL needs the option, which the refusal prints. A directory or a glob still takes the present contents.
 
 ## Tests
 
 - `tests/reproductions/late-fixes/bug_839_repeated_withdrawal_passes_strict_read.py`
+- `test_step_fails_if_its_new_content_is_withdrawn_and_advice_adds_only_that` in `tests/datasets/test_dataset_corrections.py`

@@ -20,11 +20,11 @@ A sync without `--input`, as every step's is, exits with 1 if a file whose URL i
 
 That command would have restored both contents, and a resent copy would then have brought the old records back. A file's own URL in `dataset restore --file` therefore names only its last withdrawn content in each partition.
 
-The repeated withdrawal itself still removes the new content, and prints its record count. Its arguments equal those of a deliberate withdrawal of the correction, so only a new option that names the content could tell them apart. Sorting withdrawn content for `--allow-overlap` was rejected, since an old command could then undo a deliberate withdrawal.
+The repeated withdrawal itself is [bug 839](bug-839-repeated-withdrawal-passes-strict-read.md). Sorting withdrawn content for `--allow-overlap` was rejected, since an old command could then undo a deliberate withdrawal.
 
 ## Cost
 
-In this case the dataset lacks the file until the advised commands have run, and `--strict` does not report that. A sync without `--input` that keeps a deliberately withdrawn file's URL in `--allow-overlap` fails until that is removed. Earlier withdrawn contents of a URL are restored by a copy's URL, a directory or a glob.
+A sync without `--input` that keeps a deliberately withdrawn file's URL in `--allow-overlap` fails until that is removed. Earlier withdrawn contents of a URL are restored by a copy's URL, a directory or a glob.
 
 ## Tests
 

@@ -335,6 +335,7 @@ void declare_withdraw(OptionSet& set, CommandOptions& options) {
       ->required();
   set.add_literal_string({"--partition", "GLOB", "Only the files of these partitions"},
                          options.dataset.partition_glob);
+  declare_version(set, options);
   set.add_flag("--dry-run", "Only print the files", options.dry_run);
   declare_change_policy(set, options);
   declare_connection_config(set, options);
@@ -346,6 +347,7 @@ Result<ExitStatus> run_withdraw(const CommandOptions& options) {
   client::SignalStopSource stop;
   sync::WithdrawalOptions withdrawal{.root_url = options.dataset.root_url,
                                      .partition_glob = options.dataset.partition_glob,
+                                     .version = options.dataset.version,
                                      .priority = options.job.priority,
                                      .replaces_changed_files = options.sync.replaces_changed_files,
                                      .is_dry_run = options.dry_run};

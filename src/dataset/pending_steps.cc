@@ -77,9 +77,11 @@ class StepBuilder {
     return fmt::format("{}{}", format_sync_command(root_url_, partition_), options);
   }
 
+  // The version keeps a repeated command from withdrawing the correction.
   std::string format_withdrawal(const std::string& partition_name, const std::string& url) const {
-    return fmt::format("rangesort dataset withdraw {} --partition {} --file {}",
-                       quote_argument(root_url_), quote_name(partition_name), quote_name(url));
+    return fmt::format("rangesort dataset withdraw {} --partition {} --file {} --as-of {}",
+                       quote_argument(root_url_), quote_name(partition_name), quote_name(url),
+                       entry_.since_version());
   }
 
   void add_step(std::string_view outcome, std::string effect, std::optional<uint64_t> added_count,

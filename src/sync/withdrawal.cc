@@ -36,6 +36,49 @@ using Selection = std::map<SourceKey, std::vector<SelectedFile>>;
 // By partition and URL.
 using FileSet = std::set<std::pair<std::string, std::string>>;
 
+bool is_withdrawn(const proto::DatasetSnapshot& snapshot, const SourceKey& key) {
+  const proto::Retraction* const retraction =
+      dataset::find_retraction(*dataset::find_table_owner(snapshot, key.first),
+                               dataset::make_source_id(key.first, key.second));
+  return retraction != nullptr && retraction->kind() == proto::Retraction::WITHDRAWN;
+}
+
+struct LastRow {
+  SourceKey key;
+  bool is_moved = false;
+  bool follows_withdrawal = false;  // The previous content at its URL is withdrawn.
+};
+
+// Returns by URL the last row of each matching file with records, among the rows whose sources
+// `options.version` has.
+Result<std::map<std::string, LastRow>> find_last_rows(const dataset::Log& log,
+                                                      const proto::Partition& partition,
+                                                      const WithdrawalOptions& options,
+                                                      dataset::PathMatcher& matcher) {
+  RS_ASSIGN_OR_RETURN(const uint64_t version, dataset::resolve_version(log, options.version));
+  std::set<std::string> later_table_ids;
+  for (const proto::Partition& other : log.get_snapshot().partitions()) {
+    for (const proto::SourceTableInfo& table : other.tables()) {
+      if (table.commit_version() > version) later_table_ids.insert(table.table_id());
+    }
+  }
+  std::map<std::string, LastRow> rows;
+  RS_RETURN_IF_ERROR(
+      dataset::visit_rows(log.get_root_url(), partition, [&](const proto::SourceRow& row) {
+        const SourceKey key = dataset::get_source_key(row.original());
+        if (later_table_ids.contains(key.first)) return;
+        if (row.record_count() == 0) {
+          rows.erase(row.file().url());
+        } else if (matcher.match_path(row.file().url())) {
+          LastRow& last = rows.try_emplace(row.file().url(), LastRow{key}).first->second;
+          if (last.key != key) last.follows_withdrawal = is_withdrawn(log.get_snapshot(), last.key);
+          last.key = key;
+          last.is_moved = row.is_moved();
+        }
+      }));
+  return rows;
+}
+
 // Leaves out `withdrawn_files`, whose content this command has withdrawn: any other content at
 // such a URL is its correction.
 Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions& options,
@@ -47,18 +90,18 @@ Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions&
   // By series and URL. An undated URL may have another file in each partition.
   std::map<std::pair<std::string_view, std::string>, std::pair<SourceKey, std::string_view>> uses;
   for (const proto::Partition* const partition : partitions) {
-    std::map<std::string, std::pair<SourceKey, bool>> last_rows;  // With is_moved, by URL.
-    RS_RETURN_IF_ERROR(
-        dataset::visit_rows(log.get_root_url(), *partition, [&](const proto::SourceRow& row) {
-          if (row.record_count() == 0) {
-            last_rows.erase(row.file().url());
-          } else if (matcher.match_path(row.file().url())) {
-            last_rows[row.file().url()] = {dataset::get_source_key(row.original()), row.is_moved()};
-          }
-        }));
+    RS_ASSIGN_OR_RETURN(const auto last_rows, find_last_rows(log, *partition, options, matcher));
     for (const auto& [url, row] : last_rows) {
       if (withdrawn_files.contains({partition->name(), url})) continue;
-      const auto& [key, is_moved] = row;
+      const auto& [key, is_moved, follows_withdrawal] = row;
+      if (follows_withdrawal && !options.version && has_exact_url(options.file_globs, url) &&
+          !is_withdrawn(log.get_snapshot(), key)) {
+        return make_path_error(
+            StatusCode::kInvalidArgument, url,
+            "the earlier content of path={} is withdrawn already, and other content has been "
+            "sorted since; to withdraw that too, add --as-of {}",
+            url, log.get_snapshot().version());
+      }
       selection[key].push_back({{partition->name(), url}, is_moved});
       const auto& [first_key, first_name] =
           uses.try_emplace({partition->series(), url}, key, partition->name()).first->second;
@@ -107,7 +150,11 @@ class WithdrawalPlanner {
         continue;
       }
       const std::vector<HoldingFile>& holders = holders_by_source[key];
-      const HoldingFile& original = holders.empty() ? sorted : holders[0];
+      // The original may have got other content since the withdrawal.
+      const bool is_repeated = options_.version && is_withdrawn(snapshot_, key);
+      const HoldingFile& original = is_repeated       ? selection_.at(key)[0].file
+                                    : holders.empty() ? sorted
+                                                      : holders[0];
       if (!is_selected(selection_.at(key), original)) {
         RS_RETURN_IF_ERROR(skip_copies(selection_.at(key), original));
         continue;
@@ -341,10 +388,7 @@ Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
   }
   add_late_file_warnings(log.get_snapshot(), options, result.sync.warnings);
   for (WithdrawnSource& source : result.sources) {
-    const proto::Retraction* const retraction = dataset::find_retraction(
-        *dataset::find_partition(log.get_snapshot(), source.partition), source.id);
-    source.is_withdrawn =
-        retraction != nullptr && retraction->kind() == proto::Retraction::WITHDRAWN;
+    source.is_withdrawn = is_withdrawn(log.get_snapshot(), dataset::get_source_key(source.id));
   }
   result.sync.root_url = options.root_url;
   result.sync.snapshot = log.get_snapshot();

@@ -210,8 +210,11 @@ def test_step_fails_if_its_new_content_is_withdrawn_and_advice_adds_only_that(da
     corrected = dataset.deliver_file(f"{FIRST}/a.dat", parts["a"][:450] if is_overlapping else None)
     dataset.run_sync(expected_status=4)
     withdrawal, addition = get_steps(dataset, f"{FIRST}/a.dat")["replace"]["commands"]
-    for command in (withdrawal, addition, withdrawal):
+    for command in (withdrawal, addition) * 2:
         run_printed_command(dataset, command)
+    refusal = dataset.withdraw_file(f"{FIRST}/a.dat", expected_status=2).stderr
+    dataset.check_records([parts["b"], corrected], "--strict")
+    dataset.withdraw_file(f"{FIRST}/a.dat", *re.search(r"add (--as-of) (\d+)", refusal).groups())
     with pytest.raises(AssertionError, match="its content is withdrawn") as failure:
         run_printed_command(dataset, addition)
     # A scheduled command may have the option for good.

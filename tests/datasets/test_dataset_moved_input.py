@@ -255,7 +255,7 @@ def test_withdrawal_of_a_former_url_keeps_the_correction(former, migrated, is_de
     result = former.withdraw_file(f"{FIRST}/b.dat", expected_status=2 if is_declared else 0)
     assert not is_declared or dataset.get_file_url(path) in result.stderr
     former.check_records([kept, corrected])
-    dataset.withdraw_file(path)
+    dataset.withdraw_file(path, *(() if is_declared else ("--as-of", dataset.get_version())))
     former.check_records([kept])
 
 
