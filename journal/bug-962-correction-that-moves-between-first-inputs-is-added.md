@@ -1,19 +1,28 @@
 # Bug 962: correction that moves between first inputs is added
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Corrections
+A model reviewer listed it as the remainder of [bug 575](bug-575-undeclared-move-of-undated-input-keeps-old-records.md).
 
-Known issue: If a file moves between two inputs without a placeholder that the dataset's first command named, or in an `--input-list`, and is corrected there, the dataset holds both contents with status 0.
+## Symptom
 
-A model reviewer listed it as the remainder of [bug 575](bug-575-undeclared-move-of-undated-input-keeps-old-records.md). No fix was attempted.
+If a file moves between two separate inputs of a partition and is corrected there, the dataset holds both contents with status 0.
 
-## What is left to try
+## Cause
 
-A new file is `ambiguous` if a source with its name has left another input of the same partition. Depots that reuse one name, and are archived one by one, would get false reports.
+The search for the corrections of a deleted file covered only its own directory.
+
+## Fix
+
+A new file with the name of a deleted source of its partition is `ambiguous` in any directory, unless that source counts as archived. If all files that were sorted with it have left its directory, the case is that of [bug 566](bug-566-renamed-correction-is-added-to-original.md).
+
+## Cost
+
+A false report, if one depot's files are deleted one by one while another depot delivers a late file of the same name. Archived directories cause none.
 
 ## Tests
 
-The expected failure is in `tests/known_bugs/test_known_repeated_deliveries.py`.
+- `test_correction_that_moves_between_two_first_inputs_is_not_added` in `tests/known_bugs/test_known_repeated_deliveries.py`
+- `test_late_file_with_the_name_of_a_deleted_one_in_another_directory_is_pending` in `tests/datasets/test_dataset_verdicts.py`

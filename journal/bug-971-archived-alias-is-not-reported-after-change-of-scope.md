@@ -1,19 +1,27 @@
 # Bug 971: archived alias is not reported after change of scope
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Detection of overlapping files
+A model reviewer listed it as the remainder of [bug 514](bug-514-partition-scope-never-sorts-earlier-aliases.md). The test below reproduced it.
 
-Known issue: After a switch to `--identity-scope partition`, a partition silently lacks the records of an earlier copy whose file has been archived.
+## Symptom
 
-A model reviewer listed it as the remainder of [bug 514](bug-514-partition-scope-never-sorts-earlier-aliases.md). No fix was attempted.
+After a switch to `--identity-scope partition`, a partition silently lacks the records of an earlier copy whose file has been archived.
 
-## What is left to try
+## Cause
 
-Give such an alias an `orphaned` entry too, which only an acknowledgement or the file's return ends.
+Only a listed file could become `orphaned`.
+
+## Fix
+
+Each plan takes the aliases of other partitions' live sources from the partition's URL indexes. One without a file is `orphaned` until it returns, is excluded or is acknowledged.
+
+## Cost
+
+With that scope, each plan of a partition that has aliases reads its URL indexes once more.
 
 ## Tests
 
-- `test_archived_alias_is_reported_after_a_change_of_scope` in `tests/known_bugs/test_known_silent_omissions.py`
+- `test_archived_alias_beyond_a_narrowed_scope_is_pending` in `tests/datasets/test_dataset_verdicts.py`

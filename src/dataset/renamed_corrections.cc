@@ -23,6 +23,10 @@ std::string_view remove_extensions(std::string_view url) {
   return dot != std::string_view::npos && url[dot] == '.' ? url.substr(0, dot) : url;
 }
 
+std::string get_file_name(std::string_view url) {
+  return storage::get_base_name(remove_compression_extension(url));
+}
+
 // a-corrected.csv and new_a.csv contain the name a.csv of their directory, and a2.csv does not.
 std::optional<SourceKey> find_contained_name(const SourcesByStem& sources, std::string_view url) {
   const std::string_view stem = remove_extensions(url);
@@ -84,6 +88,8 @@ Result<AbsentSources> match_absent_sources(const PartitionView& view,
   if (absent_hashes.empty()) return result;
   SourcesByStem sources_by_stem;
   std::multimap<std::pair<std::string, uint64_t>, SourceKey> sources_by_size;
+  std::multimap<std::string, std::pair<std::string, SourceKey>>
+      sources_by_name;                                           // With the directory.
   std::set<std::pair<std::string, std::string>> present_groups;  // A table id and a directory.
   RS_RETURN_IF_ERROR(visit_rows(view.root_url, view.partition, [&](const proto::SourceRow& row) {
     const std::string& url = row.file().url();
@@ -94,8 +100,13 @@ Result<AbsentSources> match_absent_sources(const PartitionView& view,
                !input::is_input_url_excluded(options, url, /*is_file=*/true)) {
       sources_by_stem.emplace(remove_extensions(url), get_source_key(row.original()));
       sources_by_size.emplace(get_directory_and_size(row.file()), get_source_key(row.original()));
+      sources_by_name.emplace(get_file_name(url), std::pair(storage::get_parent_url(url),
+                                                            get_source_key(row.original())));
     }
   }));
+  std::erase_if(sources_by_name, [&](const auto& entry) {
+    return !present_groups.contains({entry.second.second.first, entry.second.first});
+  });
   std::erase_if(sources_by_size, [&](const auto& entry) {
     return !present_groups.contains({entry.second.first, entry.first.first});
   });
@@ -108,6 +119,9 @@ Result<AbsentSources> match_absent_sources(const PartitionView& view,
     } else if (const auto entry = sources_by_size.find(get_directory_and_size(file));
                entry != sources_by_size.end()) {
       result.keys_by_file_index[index] = entry->second;
+    } else if (const auto namesake = sources_by_name.find(get_file_name(file.url()));
+               namesake != sources_by_name.end()) {
+      result.keys_by_file_index[index] = namesake->second.second;
     }
   }
   return result;

@@ -20,8 +20,9 @@ struct AbsentSources {
 
 // A live source of the view's partition is absent if no listed file has its URL or its records, and
 // no exclusion hides it. A new file of its directory may correct it if that file's name contains
-// the source's. One with as many records may too, unless the source counts as archived, because all
-// files that were sorted with it have left that directory.
+// the source's. One with as many records may too, and so may one with its name in any directory,
+// unless the source counts as archived, because all files that were sorted with it have left its
+// directory.
 Result<AbsentSources> match_absent_sources(const PartitionView& view,
                                            const proto::InputOptions& options,
                                            const absl::flat_hash_set<uint64_t>& listed_url_hashes,

@@ -160,9 +160,10 @@ void set_related_source(const KnownSource& source, PendingFile& pending) {
   pending.set_related_partition(source.holders[0].partition);
 }
 
-// Whether the file was a copy of another partition's source, and now shares no records with that.
+// Whether the file was a copy of a source, and now shares no records with that. If the source's
+// file has left this input, the copy counts as its new name.
 bool may_be_misdelivered(const FileFacts& facts, const Verdict& verdict) {
-  return verdict.reason == PendingFile::CHANGED && verdict.source->is_foreign &&
+  return verdict.reason == PendingFile::CHANGED && !verdict.source->is_unlisted &&
          verdict.source->state == State::kLive && !facts.is_original &&
          std::ranges::count(facts.equal_sources, verdict.source) == 0 &&
          std::ranges::count(facts.overlapping_sources, verdict.source) == 0;

@@ -38,6 +38,7 @@ struct KnownSource {
   bool takes_aliases = true;    // Of that partition; see PartitionView::shares_sources.
   // Only if a file changes or overlaps it: the result of list_holding_files.
   std::vector<HoldingFile> holders;
+  bool is_unlisted = false;  // The first of them has left the classified files' input.
 };
 
 struct FileFacts {

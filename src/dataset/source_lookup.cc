@@ -307,8 +307,12 @@ class SourceLookup {
       if (facts.absent_source != nullptr) keys.insert(get_source_key(facts.absent_source->id));
     }
     RS_ASSIGN_OR_RETURN(auto holders_by_source, list_holding_files(view_, keys));
-    for (auto& [key, holders] : holders_by_source)
-      result_.sources[key].holders = std::move(holders);
+    for (auto& [key, holders] : holders_by_source) {
+      KnownSource& source = result_.sources[key];
+      source.is_unlisted = !source.is_foreign && options_.listed_url_hashes != nullptr &&
+                           !options_.listed_url_hashes->contains(hash_url(holders[0].url));
+      source.holders = std::move(holders);
+    }
     for (FileFacts& facts : result_.files) {
       facts.is_original =
           facts.previous != nullptr && !facts.previous->holders.empty() &&

@@ -1,6 +1,7 @@
 #include "sync/pending_update.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/compressed_name.h"
 #include "base/parallel.h"
@@ -206,6 +207,44 @@ PendingFile make_vanished_entry(PendingFile pending) {
   return pending;
 }
 
+// Returns an entry for each alias of another partition's source that has none, if such aliases no
+// longer count. Its file may be archived, so no listing would find it.
+Result<std::vector<PendingFile>> list_orphaned_aliases(const dataset::PartitionView& view) {
+  std::vector<PendingFile> entries;
+  const auto& tables = view.partition.tables();
+  if (view.snapshot.settings().identity_scope() != proto::SCOPE_PARTITION ||
+      view.partition.is_expired() ||
+      std::ranges::none_of(tables, &proto::SourceTableInfo::alias_count)) {
+    return entries;
+  }
+  absl::flat_hash_set<uint64_t> own_hashes;
+  std::map<uint64_t, dataset::SourceKey> keys_by_url_hash;
+  for (const proto::SourceTableInfo& table : tables) {
+    RS_ASSIGN_OR_RETURN(const auto rows, dataset::read_url_index(view.root_url, table.table_id()));
+    for (uint32_t index = 0; index < rows.size(); ++index) {
+      own_hashes.insert(dataset::hash_source_id(dataset::make_source_id(table.table_id(), index)));
+      keys_by_url_hash.erase(rows[index].url_hash);
+      if (rows[index].is_moved() || own_hashes.contains(rows[index].source_hash)) continue;
+      keys_by_url_hash[rows[index].url_hash] = {table.table_id(), index};
+    }
+  }
+  for (const PendingFile& entry : view.partition.pending_files()) {
+    keys_by_url_hash.erase(dataset::hash_url(entry.file().url()));
+  }
+  std::set<dataset::SourceKey> keys;
+  for (const auto& [hash, key] : keys_by_url_hash) keys.insert(key);
+  RS_ASSIGN_OR_RETURN(const auto rows, dataset::read_rows(view.root_url, keys));
+  for (const auto& [key, row] : rows) {
+    if (row.record_count() == 0 || find_retraction(view.snapshot, row.original()) != nullptr)
+      continue;
+    PendingFile& entry = entries.emplace_back();
+    *entry.mutable_file() = row.file();
+    entry.set_reason(PendingFile::ORPHANED);
+    entry.set_record_count(row.record_count());
+  }
+  return entries;
+}
+
 }  // namespace
 
 Result<std::vector<PendingFile>> find_remaining_entries(const dataset::PartitionView& view,
@@ -214,7 +253,11 @@ Result<std::vector<PendingFile>> find_remaining_entries(const dataset::Partition
                                                         const PartitionListing& listing,
                                                         const FileCache& cache) {
   std::vector<PendingFile> entries;
-  if (view.partition.pending_files().empty()) return entries;
+  RS_ASSIGN_OR_RETURN(const std::vector<PendingFile> orphans, list_orphaned_aliases(view));
+  std::vector<std::reference_wrapper<const PendingFile>> candidates(
+      view.partition.pending_files().begin(), view.partition.pending_files().end());
+  candidates.insert(candidates.end(), orphans.begin(), orphans.end());
+  if (candidates.empty()) return entries;
   const ListedNames names(listing.input);
   const input::InputMatcher matcher(request);
   const auto unread_urls = list_unread_urls(listing, request, cache);
@@ -251,7 +294,7 @@ Result<std::vector<PendingFile>> find_remaining_entries(const dataset::Partition
   };
   std::vector<PendingFile> read_entries;  // Their content may be committed elsewhere.
   std::vector<proto::SourceFile> contents;
-  for (const PendingFile& recorded : view.partition.pending_files()) {
+  for (const PendingFile& recorded : candidates) {
     if (recorded.reason() == PendingFile::DUPLICATED) {
       RS_ASSIGN_OR_RETURN(std::optional<PendingFile> entry,
                           update_duplicated_entry(view, recorded));

@@ -123,8 +123,9 @@ def test_admission_does_not_cover_later_content_at_its_url(dataset, records, nam
 
 
 @pytest.mark.parametrize("is_misdelivered", [True, False])
-def test_changed_copy_replaces_its_original_only_if_they_overlap(dataset, records, is_misdelivered):
-    path = f"{SECOND}/a.dat"
+@pytest.mark.parametrize("path", [f"{SECOND}/a.dat", f"{FIRST}/b.dat"])
+def test_changed_copy_replaces_its_original_only_if_they_overlap(dataset, records, is_misdelivered,
+                                                                 path):
     dataset.deliver_file(path, records)
     dataset.run_sync()
     changed = dataset.deliver_file(
@@ -189,6 +190,39 @@ def test_alias_beyond_a_narrowed_scope_is_sorted_by_its_step(dataset, records):
                   options=("--identity-scope", "partition"))
     run_step(dataset, f"{SECOND}/a.dat", "add")
     assert dataset.check_records([records], "--partition", SECOND) == ""
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_archived_alias_beyond_a_narrowed_scope_is_pending(dataset, records, returns):
+    path = f"{SECOND}/a.dat"
+    dataset.deliver_file(path, records)
+    dataset.run_sync()
+    dataset.archive_input(SECOND)
+    for options in (("--identity-scope", "partition"), ()):
+        check_pending(dataset, (path, "orphaned"), options=options)
+    assert list(get_steps(dataset, path)) == ["keep"]
+    if returns:
+        dataset.deliver_file(path, records)
+        check_pending(dataset, (path, "orphaned"))
+    run_step(dataset, path, "add" if returns else "keep")
+    dataset.run_sync()
+    dataset.check_records([records] if returns else [], "--partition", SECOND, "--strict")
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_late_file_with_the_name_of_a_deleted_one_in_another_directory_is_pending(dataset,
+                                                                                  is_archived):
+    old, other = (dataset.deliver_file(f"{FIRST}/north/{name}.dat") for name in "ab")
+    dataset.run_sync()
+    for name in "ab" if is_archived else "a":
+        dataset.delete_file(f"{FIRST}/north/{name}.dat")
+    path = f"{FIRST}/south/a.dat.gz"
+    late = dataset.deliver_file(path, make_scans(400))
+    if not is_archived:
+        check_pending(dataset, (path, "ambiguous"))
+        run_step(dataset, path, "replace")
+    dataset.run_sync()
+    assert dataset.check_records([old, other, late] if is_archived else [other, late]) == ""
 
 
 @pytest.mark.parametrize("name, record_count, is_archived, is_suspected", [
