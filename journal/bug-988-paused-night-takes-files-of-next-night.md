@@ -16,7 +16,7 @@ A nightly command with an undated input that is still running once the next nigh
 
 ## Fix
 
-Each plan for a partition that has an output takes the owners of its inputs from the current log (`make_current_target`), unless a template has given it the input. Another partition's entry voids a planned correction, so that is planned again too. A late output that was planned before the next night began still gets the files that its job lists.
+Each plan for a partition that has an output takes the owners of its inputs from the current log (`make_current_target`), unless a template has given it the input. Another partition's entry voids a planned correction, so that is planned again too. Bug 995 is the remainder.
 
 ## Cost
 

@@ -27,6 +27,6 @@ Release 2.0 ignores unknown members of entries, and would write a checkpoint wit
 
 ## Remaining
 
-The log takes no options while the partition has an open transaction. If a command adds an exclusion after a failed job, and cannot reach the cluster either, that exclusion is not recorded. Neither is one for a partition that a `dataset sync` has not named, if the command is killed before it reaches that partition.
+An exclusion for a partition that a `dataset sync` has not named is not recorded if the command is killed before it reaches that partition.
 
 A command that cannot reach the cluster creates no dataset, since only the coordinator knows the root's mounts. It then records nothing, and the next command is the dataset's first.

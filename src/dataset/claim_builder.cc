@@ -66,6 +66,31 @@ class ClaimBuilder {
   }
 
  private:
+  bool has_approved_content(const proto::SourceFile& file) const {
+    return std::ranges::binary_search(transaction_.approved_checksums(), file.digest().checksum());
+  }
+
+  // Only a plan knows which recorded files have left the input, and whose input it is. So a later
+  // output adds only the versions that its plan has made `late`, and any other waits for the next.
+  absl::flat_hash_set<std::string_view> list_unplanned_urls() const {
+    absl::flat_hash_set<std::string_view> urls;
+    if (view_.partition.outputs().empty()) return urls;
+    absl::flat_hash_map<std::string_view, uint64_t> late_hashes;  // Release 2.0 recorded 0.
+    for (const PendingFile& pending : view_.partition.pending_files()) {
+      if (pending.reason() == PendingFile::LATE)
+        late_hashes[pending.file().url()] = pending.listing_hash();
+    }
+    for (const proto::SourceFile& file : files_) {
+      const auto late = late_hashes.find(file.url());
+      if (late == late_hashes.end() ||
+          (late->second != 0 && late->second != hash_file_version(file) &&
+           !has_approved_content(file))) {
+        urls.insert(file.url());
+      }
+    }
+    return urls;
+  }
+
   Status classify_read_files() {
     LookupOptions options;
     for (const std::string& path : transaction_.superseded_paths()) {
@@ -74,14 +99,10 @@ class ClaimBuilder {
         options.retractable_table_ids.insert(table_ids.begin(), table_ids.end());
       }
     }
-    // A continued job may have the patterns of an earlier command. The plan has made each file that
-    // its own command admits late, unless the output is the first.
-    absl::flat_hash_set<std::string_view> late_urls;
-    for (const PendingFile& pending : view_.partition.pending_files()) {
-      if (pending.reason() == PendingFile::LATE) late_urls.insert(pending.file().url());
-    }
+    // A continued job may have the patterns of an earlier command, so only the plan admits a file.
+    const absl::flat_hash_set<std::string_view> unplanned_urls = list_unplanned_urls();
     options.is_admitted = [&](const std::string& url) {
-      return (view_.partition.outputs().empty() || late_urls.contains(url)) &&
+      return !unplanned_urls.contains(url) &&
              has_exact_overlap_pattern(job_.request().input_options(), url);
     };
     absl::flat_hash_set<uint64_t> planned_hashes;
@@ -98,11 +119,10 @@ class ClaimBuilder {
     RS_ASSIGN_OR_RETURN(lookup_, look_up_sources(view_, job_.request(), files_, options));
     const bool takes_new_content = accepts_new_content(view_.partition, transaction_);
     for (size_t index = 0; index < files_.size(); ++index) {
-      lookup_.files[index].is_sortable = takes_new_content && index < pinned_count_;
+      lookup_.files[index].is_sortable = takes_new_content && index < pinned_count_ &&
+                                         !unplanned_urls.contains(files_[index].url());
       lookup_.files[index].is_approved =
-          transaction_.approved_checksums().empty() ||
-          std::ranges::binary_search(transaction_.approved_checksums(),
-                                     files_[index].digest().checksum());
+          transaction_.approved_checksums().empty() || has_approved_content(files_[index]);
     }
     verdicts_ = classify_files(
         lookup_.files,

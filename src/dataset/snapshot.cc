@@ -122,6 +122,7 @@ class SnapshotEditor {
       case DatasetChange::kPending:
         return change_pending_files(change.pending());
       case DatasetChange::kOptions:
+        RS_RETURN_IF_ERROR(check_no_transaction(change.options().partition()));
         return change_options(change.options());
       case DatasetChange::kRestore:
         return restore_sources(change.restore());
@@ -253,6 +254,7 @@ class SnapshotEditor {
     opened.set_begin_unix_ms(snapshot_.unix_ms());
     opened.clear_compacted_outputs();
     opened.clear_claim();
+    opened.clear_has_outdated_options();
     return opened;
   }
 
@@ -488,7 +490,12 @@ class SnapshotEditor {
       omit_source(*owner, retraction);
     }
     apply_pending_change(claim.pending(), snapshot_.version(), *partition->mutable_pending_files());
-    *partition->mutable_request() = transaction.request();
+    proto::JobRequest request = transaction.request();
+    if (transaction.has_outdated_options()) {
+      *request.mutable_input_options()->mutable_exclude_patterns() =
+          partition->request().input_options().exclude_patterns();
+    }
+    *partition->mutable_request() = std::move(request);
     if (commit.has_output()) partition->mutable_request()->clear_expected_record_count();
     return {};
   }
@@ -499,11 +506,14 @@ class SnapshotEditor {
                         get_or_add_partition(change.partition()));
     if (is_new) partition->set_precedes_start(change.precedes_start());
     apply_pending_change(change, snapshot_.version(), *partition->mutable_pending_files());
-    return {};
+    return change.has_options() ? change_options(change.options()) : Status();
   }
 
   Status change_options(const proto::PartitionOptions& options) {
-    RS_RETURN_IF_ERROR(check_no_transaction(options.partition()));
+    for (proto::Transaction& open : *snapshot_.mutable_transactions()) {
+      if (open.partition() == options.partition() && !open.is_compaction())
+        open.set_has_outdated_options(true);
+    }
     RS_ASSIGN_OR_RETURN(proto::Partition* const partition,
                         get_or_add_partition(options.partition()));
     *partition->mutable_request() = options.request();

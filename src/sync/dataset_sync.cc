@@ -83,6 +83,7 @@ class DatasetSync {
       RS_RETURN_IF_ERROR(record_settings());
       RS_RETURN_IF_ERROR(record_declarations(*log_, targets_));
     }
+    const uint64_t start_version = get_snapshot().version();
     result_.partitions.resize(targets_.size());
     for (size_t index = 0; index < targets_.size(); ++index) {
       result_.partitions[index].name = targets_[index].name;
@@ -93,7 +94,7 @@ class DatasetSync {
     if (sync_targets(/*is_second_pass=*/false) && !options_.is_dry_run) {
       sync_targets(/*is_second_pass=*/true);
     }
-    RS_RETURN_IF_ERROR(record_gaps());
+    RS_RETURN_IF_ERROR(report_gaps(start_version));
     RS_RETURN_IF_ERROR(check_live_outputs());
     merge_late_outputs();
     result_.root_url = options_.root_url;
@@ -151,24 +152,29 @@ class DatasetSync {
     });
   }
 
-  // Adds a result for each partition that it creates.
-  Status record_gaps() {
+  // An adoption or another interval leaves gaps without a transaction. Adds a result for each date
+  // that has become `missed` after `start_version`.
+  Status report_gaps(uint64_t start_version) {
+    const auto dated = std::ranges::find_if(
+        targets_.rbegin(), targets_.rend(),
+        [](const PartitionTarget& target) { return dataset::is_date_key(target.key); });
     if (options_.is_dry_run || (options_.night && options_.job.prepare) ||
-        has_only_recorded_inputs(options_)) {
+        has_only_recorded_inputs(options_) || dated == targets_.rend()) {
       return {};
     }
     RS_RETURN_IF_ERROR(record_keys());
-    Changes changes;
-    RS_RETURN_IF_ERROR(log_->append([&](const proto::DatasetSnapshot& head) -> Result<Changes> {
-      RS_ASSIGN_OR_RETURN(const Series series, find_series(options_, head));
-      RS_ASSIGN_OR_RETURN(changes, make_gap_changes(options_, head, series));
-      return changes;
-    }));
-    for (const proto::DatasetChange& change : changes) {
-      // With --partition, the exit status describes only those partitions.
-      if (!change.has_pending() || !options_.partition_globs.empty()) continue;
-      result_.partitions.push_back(
-          {.name = change.pending().partition(), .action = PartitionResult::Action::kRecord});
+    RS_RETURN_IF_ERROR(record_gaps(*log_, *dated));
+    // With --partition, the exit status describes only those partitions.
+    if (!options_.partition_globs.empty()) return {};
+    for (const proto::Partition* const partition :
+         dataset::list_ordered_partitions(get_snapshot())) {
+      if (partition->series() == dated->series && partition->request().input_urls().empty() &&
+          !partition->pending_files().empty() &&
+          partition->pending_files(0).since_version() > start_version &&
+          std::ranges::count(targets_, partition->name(), &PartitionTarget::name) == 0) {
+        result_.partitions.push_back(
+            {.name = partition->name(), .action = PartitionResult::Action::kRecord});
+      }
     }
     return {};
   }
@@ -291,7 +297,7 @@ class DatasetSync {
       if (options_.expected_interval_ms) {
         record_series_interval(series_, *options_.expected_interval_ms, settings);
       }
-      record_templates(series_, current_templates_, settings);
+      if (current_templates_) record_templates(series_, *current_templates_, settings);
       for (const proto::MountPoint& mount : mounts) {
         if (std::ranges::count(settings.input_mounts(), mount.path(), &proto::MountPoint::path) ==
             0) {
@@ -338,9 +344,13 @@ class DatasetSync {
                                     "not started, because the outcome for partition={} is unknown",
                                     targets_[index].name);
     bool can_record = !options_.is_dry_run;
-    for (size_t later = index + 1; later < targets_.size(); ++later) {
+    // The first has recorded its plan, unless it needed the cluster to end an open transaction.
+    const bool is_recorded =
+        dataset::find_open_transaction(get_snapshot(), targets_[index].name) == nullptr;
+    for (size_t later = index + (is_recorded ? 1 : 0); later < targets_.size(); ++later) {
       const PartitionTarget& target = targets_[later];
-      if (result_.partitions[later].is_requested) result_.partitions[later].status = cause;
+      if (later > index && result_.partitions[later].is_requested)
+        result_.partitions[later].status = cause;
       if (!can_record || stop_.get_token().stop_requested() || !target.refusal.ok() ||
           !check_target_mounts(target, get_snapshot()).ok()) {
         continue;
@@ -485,7 +495,7 @@ class DatasetSync {
       planned_snapshot_;  // With the command's settings, until they are recorded.
   std::vector<PartitionTarget> targets_;
   std::string series_;
-  std::vector<std::string> current_templates_;
+  std::optional<std::vector<std::string>> current_templates_;
   uint64_t verified_bytes_ = 0;
   SyncResult result_;
 };

@@ -37,7 +37,6 @@ bool declares_partition(const PartitionTarget& target) {
 std::optional<proto::DatasetChange> make_declaration(const proto::DatasetSnapshot& snapshot,
                                                      const PartitionTarget& target,
                                                      const proto::JobRequest& options) {
-  if (dataset::find_open_transaction(snapshot, target.name) != nullptr) return std::nullopt;
   const proto::Partition* const recorded = dataset::find_partition(snapshot, target.name);
   const proto::Partition& partition = recorded ? *recorded : proto::Partition::default_instance();
   proto::DatasetChange change = dataset::make_options_change(partition);
@@ -48,7 +47,8 @@ std::optional<proto::DatasetChange> make_declaration(const proto::DatasetSnapsho
     declared.set_key(target.key);
     declared.set_name_template(target.name_template);
   }
-  if (partition.tables().empty() && target.series != partition.series()) {
+  const bool is_open = dataset::find_open_transaction(snapshot, target.name) != nullptr;
+  if (!is_open && partition.tables().empty() && target.series != partition.series()) {
     declared.set_series(target.series);
   }
   if (recorded == nullptr && target.precedes_start) declared.set_precedes_start(true);
@@ -62,7 +62,12 @@ std::optional<proto::DatasetChange> make_declaration(const proto::DatasetSnapsho
     *declared.mutable_request() = options;
     is_needed = true;
   }
-  return is_needed ? std::optional(change) : std::nullopt;
+  if (!is_needed) return std::nullopt;
+  if (!is_open) return change;
+  proto::DatasetChange wrapper;
+  wrapper.mutable_pending()->set_partition(target.name);
+  *wrapper.mutable_pending()->mutable_options() = std::move(declared);
+  return wrapper;
 }
 
 Status record_declarations(dataset::Log& log, std::span<const PartitionTarget> targets) {

@@ -40,6 +40,9 @@ void record_templates(const std::string& series, std::span<const std::string> te
     input.set_text(text);
     input.set_generation(generation);
   }
+  for (proto::InputTemplate& input : inputs) {
+    if (input.series() == series) input.set_is_current(std::ranges::count(texts, input.text()) > 0);
+  }
   while (inputs.size() > kMaxTemplateCount) {
     inputs.erase(std::ranges::find_if(inputs, [&](const proto::InputTemplate& input) {
       return input.series() != series || std::ranges::count(texts, input.text()) == 0;

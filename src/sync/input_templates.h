@@ -15,7 +15,7 @@ namespace rangesort::sync {
 // Returns the text of `input` below a canonical directory, as the settings have it.
 Result<std::string> resolve_template(const PathTemplate& input);
 
-// Adds those of a command's resolved `texts` that the settings lack.
+// Adds those of a command's resolved `texts` that the settings lack, and makes only them current.
 void record_templates(const std::string& series, std::span<const std::string> texts,
                       proto::DatasetSettings& settings);
 

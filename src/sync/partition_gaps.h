@@ -2,12 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "base/status.h"
 #include "dataset/log.h"
-#include "sync/series.h"
-#include "sync/sync_options.h"
+#include "sync/partition_selection.h"
 
 namespace rangesort::sync {
 
@@ -22,12 +22,13 @@ void record_series_interval(const std::string& series, int64_t interval_ms,
 int64_t count_days_between(const std::string& first_key, const std::string& last_key);
 
 // Returns the input in which the files of a partition without a directory are expected.
-Result<std::string> format_expected_input(const SyncOptions& options, const std::string& key);
+// `texts` is a PartitionTarget.input_texts.
+Result<std::string> format_expected_input(std::span<const std::string> texts,
+                                          const std::string& key);
 
-// Returns the changes that add a `missed` partition for each expected date between two members of
-// `series` that are more than the expected interval apart.
-Result<dataset::Changes> make_gap_changes(const SyncOptions& options,
-                                          const proto::DatasetSnapshot& snapshot,
-                                          const Series& series);
+// Adds a `missed` partition for each expected date between two partitions of the series of `target`
+// that are more than the expected interval apart. One whose transaction is open counts already,
+// since its job may commit after the command has ended.
+Status record_gaps(dataset::Log& log, const PartitionTarget& target);
 
 }  // namespace rangesort::sync

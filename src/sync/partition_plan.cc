@@ -43,10 +43,10 @@ constexpr uint64_t kMaxRecordlessFileBytes = 16 * kKiB;
 struct Outcome {
   std::vector<proto::SourceRow> rows;
   std::vector<PendingFile> pending_files;
-  std::vector<std::string> unsorted_urls;
+  std::vector<std::pair<std::string, uint64_t>> unsorted_files;  // With hash_file_version.
   std::vector<proto::Retraction> replacements;
   std::set<uint64_t>
-      changed_checksums;  // Of those among unsorted_urls that have had other content.
+      changed_checksums;  // Of those among unsorted_files that have had other content.
   std::vector<proto::MovedSource> moved_sources;
   std::map<std::string, std::string> renamed_urls;
   bool has_absent_sources = false;
@@ -313,13 +313,13 @@ class PartitionPlanner {
       RS_RETURN_IF_ERROR(classify_first_files(read_count, allows_corrections));
       // Any file may be a copy that holds a source or that a rebuild needs, or a correction.
       const bool needs_all = !outcome_.replacements.empty() || !rebuilt_paths_.empty() ||
-                             !target_.withdrawals.empty() || outcome_.unsorted_urls.empty() ||
+                             !target_.withdrawals.empty() || outcome_.unsorted_files.empty() ||
                              outcome_.has_absent_sources;
       if (is_first_ || read_count == files.size() || !needs_all) break;
       read_count = std::min(files.size(), read_count * kBatchGrowthFactor);
     }
     for (const proto::InputFile& file : std::span(files).subspan(read_count)) {
-      if (!proto::is_empty_file(file)) outcome_.unsorted_urls.push_back(file.url());
+      if (!proto::is_empty_file(file)) add_unsorted_file(file);
     }
     return {};
   }
@@ -368,7 +368,7 @@ class PartitionPlanner {
             dataset::make_pending_file(lookup.files, verdicts, index, request_));
       } else if (verdict.retracts_previous || verdict.earlier_index ||
                  (verdict.is_sorted() && !provenance::has_no_records(file))) {
-        outcome_.unsorted_urls.push_back(file.url());
+        add_unsorted_file(file);
         if (lookup.files[index].previous != nullptr) {
           outcome_.changed_checksums.insert(file.digest().checksum());
         }
@@ -383,10 +383,14 @@ class PartitionPlanner {
     return {};
   }
 
+  void add_unsorted_file(const auto& file) {
+    outcome_.unsorted_files.emplace_back(file.url(), dataset::hash_file_version(file));
+  }
+
   void add_unread_file(const proto::InputFile& file, const Status& error, uint64_t hash) {
-    // The file has changed since the listing, and a job follows that.
+    // The file has changed since the listing, so it waits for the plan after the job.
     if (absl::IsFailedPrecondition(error) || absl::IsNotFound(error)) {
-      return outcome_.unsorted_urls.push_back(file.url());
+      return add_unsorted_file(file);
     }
     PendingFile& pending = outcome_.pending_files.emplace_back(
         dataset::make_pending_url(file.url(), PendingFile::OMITTED, get_message(error)));
@@ -454,7 +458,7 @@ class PartitionPlanner {
           "directory, and expire this partition");
     }
     const auto& bad_files = listing_.input.provenance.bad_files();
-    const bool has_records = !outcome_.unsorted_urls.empty();
+    const bool has_records = !outcome_.unsorted_files.empty();
     // A night of copies or of excluded files gets an empty output, so that it is not missed.
     if (!has_records && has_accepted_input_) request_.set_allow_empty(true);
     // Only the operator may declare a night empty whose files are all pending or acknowledged.
@@ -497,7 +501,7 @@ class PartitionPlanner {
       RS_RETURN_IF_ERROR(classify_input(/*allows_corrections=*/false));
       if (!target_.withdrawals.empty() || !rebuilt_paths_.empty()) return {};
     }
-    if (request_.input_urls().empty() || (outcome_.unsorted_urls.empty() && !target_.needs_job))
+    if (request_.input_urls().empty() || (outcome_.unsorted_files.empty() && !target_.needs_job))
       return {};
     if (const Status status = check_series_format(view_, request_); !status.ok()) {
       plan_.refusal.Update(status);
@@ -590,7 +594,7 @@ class PartitionPlanner {
   }
 
   Status complete_plan() {
-    plan_.unsorted_file_count = outcome_.unsorted_urls.size();
+    plan_.unsorted_file_count = outcome_.unsorted_files.size();
     for (proto::SourceRow& row : outcome_.rows) *plan_.table.add_rows() = std::move(row);
     std::vector<PendingFile>& entries = remaining_entries_;
     std::ranges::move(outcome_.pending_files, std::back_inserter(entries));
@@ -602,8 +606,9 @@ class PartitionPlanner {
         PendingFile& entry = entries.emplace_back(dataset::make_omitted_file(file));
         if (!entry.file().version().empty()) entry.set_conditions_hash(hash);
       }
-      for (const std::string& url : outcome_.unsorted_urls) {
-        entries.push_back(dataset::make_pending_url(url, PendingFile::LATE));
+      for (const auto& [url, hash] : outcome_.unsorted_files) {
+        entries.emplace_back(dataset::make_pending_url(url, PendingFile::LATE))
+            .set_listing_hash(hash);
       }
       entries.insert(entries.end(), refused_entries_.begin(), refused_entries_.end());
     }

@@ -189,6 +189,8 @@ class TargetSelector {
                                                 : series_.id;
     target.has_own_sources = has_sources ? candidate.partition->has_own_sources()
                                          : options_.night && options_.night->has_own_sources;
+    target.input_texts = options_.job.input_urls;
+    if (target.input_texts.empty()) target.input_texts = {options_.root_url};
     target.missed_reason = find_missed_reason(candidate);
     target.dated_input_urls = candidate.dated_urls;
     target.replaces_changed_files = options_.replaces_changed_files;
@@ -208,7 +210,7 @@ class TargetSelector {
     if (job.allow_empty && candidate.input_texts.empty() && !options_.night &&
         (candidate.partition == nullptr || candidate.partition->outputs().empty())) {
       RS_ASSIGN_OR_RETURN(job.input_urls.emplace_back(),
-                          format_expected_input(options_, candidate.key));
+                          format_expected_input(target.input_texts, candidate.key));
     }
     if (options_.night && !target.is_primary) {
       const client::JobOptions& configured = options_.night->configured_job;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,6 +19,9 @@ struct PartitionTarget {
   std::string key;  // These two become the partition's, unless `key` is empty.
   std::string name_template;
   std::string series;
+  // Those of --input, from which an absent date gets its input. Not empty if a first output may
+  // begin.
+  std::vector<std::string> input_texts;
   bool has_own_sources = false;
   // The command's options, and those of its input URLs that are this partition's.
   proto::JobRequest request;
@@ -57,7 +61,7 @@ struct PartitionTarget {
 struct PartitionSelection {
   std::vector<PartitionTarget> targets;  // In order of their keys.
   // The command's resolved templates, unless it is limited to earlier partitions, as a repair is.
-  std::vector<std::string> current_templates;
+  std::optional<std::vector<std::string>> current_templates;
   std::string series;
   std::vector<std::string> notices;
   std::vector<std::string> warnings;  // Each makes the result incomplete.

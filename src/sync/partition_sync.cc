@@ -20,6 +20,7 @@
 #include "proto/persistent_state.h"
 #include "storage/url.h"
 #include "sync/declarations.h"
+#include "sync/partition_gaps.h"
 #include "sync/series_format.h"
 #include "sync/transaction_runner.h"
 
@@ -49,6 +50,7 @@ bool has_same_work(proto::Transaction open, const proto::Transaction& planned) {
   open.clear_begin_version();
   open.clear_begin_unix_ms();
   open.clear_claim();
+  open.clear_has_outdated_options();
   return open.SerializeAsString() == planned.SerializeAsString();
 }
 
@@ -58,13 +60,17 @@ bool is_rebuild(const proto::Transaction& open) {
   return std::ranges::count(open.superseded_paths(), open.output_path()) > 0;
 }
 
-// Changes with the partition and the settings, and when any source leaves or is about to.
+// Changes with the partition and the settings, when another takes one of its inputs, and when any
+// source leaves or is about to.
 std::string describe_dependencies(const proto::DatasetSnapshot& snapshot, const std::string& name) {
   proto::DatasetSnapshot dependencies;
   *dependencies.mutable_settings() = snapshot.settings();
   for (const proto::Partition& partition : snapshot.partitions()) {
     if (partition.name() == name) {
       *dependencies.add_partitions() = partition;
+      for (std::string& url : dataset::list_foreign_inputs(snapshot, partition)) {
+        dependencies.add_partitions()->set_name(std::move(url));
+      }
     } else if (!partition.retractions().empty()) {
       *dependencies.add_partitions()->mutable_retractions() = partition.retractions();
     }
@@ -120,8 +126,10 @@ class PartitionSync {
 
   Status record_without_cluster(const Status& cause) {
     RS_RETURN_IF_ERROR(log_.refresh());
-    if (target_.is_preparation || find_open_transaction() != nullptr) return {};
+    if (target_.is_preparation) return {};
     RS_ASSIGN_OR_RETURN(PartitionPlan plan, make_plan(target_));
+    // The entries are the plan of the open transaction.
+    if (find_open_transaction() != nullptr) plan = {.options = std::move(plan.options)};
     return plan.transaction ? record_unsorted_files(std::move(plan), cause)
                             : record_plan(plan, /*begins=*/false).status();
   }
@@ -433,6 +441,9 @@ class PartitionSync {
   }
 
   Status run_transaction(PartitionPlan& plan) {
+    if (dataset::find_partition(log_.get_snapshot(), target_.name)->outputs().empty()) {
+      RS_RETURN_IF_ERROR(record_gaps(log_, target_));
+    }
     const proto::Transaction& transaction = *plan.transaction;
     proto::JobRequest& request = *plan.job_request;
     request.mutable_dataset()->set_transaction_id(transaction.transaction_id());

@@ -14,6 +14,7 @@
 #include "dataset/partition_order.h"
 #include "input/file_names.h"
 #include "input/input_listing.h"
+#include "sync/input_templates.h"
 #include "sync/path_template.h"
 
 namespace rangesort::sync {
@@ -35,22 +36,39 @@ void keep_common_patterns(const Strings& others, Strings& patterns) {
   patterns.erase(std::remove_if(patterns.begin(), patterns.end(), is_own), patterns.end());
 }
 
-// Adds what the templates that have given `model` its inputs give `partition`. Those with which
-// `model` has started are separate for `partition` too.
+Result<std::string> format_input(const std::string& text, const proto::Partition& partition) {
+  RS_ASSIGN_OR_RETURN(const auto input, PathTemplate::parse("--input", text));
+  return input.format_path(partition.key());
+}
+
+// Returns the templates that the last command for the newest partition of the series has named.
+// Release 2.0 did not mark them, so its templates count if they have given `model` an input.
+std::vector<std::string> list_current_templates(const proto::DatasetSettings& settings,
+                                                const proto::Partition& model) {
+  std::vector<std::string> texts;
+  for (const proto::InputTemplate& input : settings.input_templates()) {
+    if (input.series() != model.series()) continue;
+    if (input.has_is_current()
+            ? input.is_current()
+            : std::ranges::count(model.request().input_urls(),
+                                 format_input(input.text(), model).value_or("")) > 0) {
+      texts.push_back(input.text());
+    }
+  }
+  return texts;
+}
+
+// Adds the inputs that a full sync would give `partition`.
 void add_template_inputs(const proto::DatasetSettings& settings, const proto::Partition& model,
                          const proto::Partition& partition, Strings& urls,
                          std::set<std::string>& original_urls) {
-  for (const proto::InputTemplate& recorded : settings.input_templates()) {
-    const Result<PathTemplate> input = PathTemplate::parse("--input", recorded.text());
-    if (recorded.series() != partition.series() || partition.key().empty() || !input.ok()) continue;
-    const Result<std::string> model_url = input->format_path(model.key());
-    const Result<std::string> url = input->format_path(partition.key());
-    if (!model_url.ok() || !url.ok() ||
-        std::ranges::count(model.request().input_urls(), *model_url) == 0) {
-      continue;
-    }
+  const std::vector<std::string> texts = list_current_templates(settings, model);
+  const std::vector<bool> is_added = find_added_templates(settings, model.series(), texts);
+  for (size_t index = 0; index < texts.size() && !partition.key().empty(); ++index) {
+    const Result<std::string> url = format_input(texts[index], partition);
+    if (!url.ok()) continue;
     if (std::ranges::count(urls, *url) == 0) *urls.Add() = *url;
-    if (std::ranges::count(model.original_input_urls(), *model_url) > 0) original_urls.insert(*url);
+    if (!is_added[index]) original_urls.insert(*url);
   }
 }
 
@@ -72,8 +90,8 @@ const proto::PendingFile* find_missed_files(const proto::Partition& partition) {
   return nullptr;
 }
 
-// A partition that was only reported as missed has the format and the templates of the newest other
-// of its series, and the patterns that all others have.
+// A partition that was only reported as missed has the format of the newest other of its series,
+// the current templates, and the patterns that all others have.
 proto::JobRequest make_missed_request(const proto::DatasetSnapshot& snapshot,
                                       const proto::Partition& partition,
                                       std::set<std::string>& original_urls) {
@@ -261,6 +279,9 @@ Result<PartitionSelection> select_recorded_targets(const SyncOptions& options,
       continue;
     }
     target.is_named = true;
+    target.input_texts = list_current_templates(snapshot.settings(), *partition);
+    target.input_texts.push_back(
+        target.request.input_urls().empty() ? options.root_url : target.request.input_urls(0));
     target.rebuilds_deleted_outputs = is_rebuilt;
     const Strings patterns = take_unconfirmed_exclusions(snapshot, *partition, target.request);
     RS_RETURN_IF_ERROR(add_declarations(options, target));

@@ -382,3 +382,19 @@ def test_wildcard_that_closes_gaps_sorts_nothing_before_the_start(dataset, is_ex
     dataset.run_sync(expected_status=expected_status)
     assert list_pending_files(dataset) == ([] if is_expired else [(SECOND, "missed")])
     dataset.check_records(deliveries[2:])
+
+
+def test_missed_night_is_continued_with_exactly_the_current_templates(dataset):
+    def deliver_files(day, *depots):
+        return [dataset.deliver_file(f"{depot}/{day}/{depot}.dat") for depot in depots]
+
+    parts = deliver_files(FIRST, "north", "west")
+    run_templates(dataset, ["north/{date}", "west/{date}"], "sorted")
+    last_parts = deliver_files(THIRD, "north", "west")
+    run_templates(dataset, ["north/{date}", "west/{date}"], "sorted", expected_status=4)
+    deliver_files(FIRST, "south")
+    dataset.delete_file(f"south/{FIRST}/south.dat")
+    run_templates(dataset, ["north/{date}", "south/{date}"], "sorted", expected_status=4)
+    parts += deliver_files(SECOND, "north", "south", "west")[:2]
+    continue_partitions(dataset, SECOND)
+    dataset.check_records(parts + last_parts)

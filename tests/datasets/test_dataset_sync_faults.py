@@ -8,8 +8,9 @@ import pytest
 from support.cluster import Cluster
 from support.datasets import REBUILD, Dataset, make_scans
 from support.nightly import start_nightly
-from support.pending_files import list_pending_files, run_step
+from support.pending_files import count_records, list_pending_files, run_step
 from support.process import wait_until
+from support.records import KEY
 
 FIRST, SECOND = "2027-03-01", "2027-03-02"
 REPLACE = ("--changed-files", "replace")
@@ -279,3 +280,100 @@ def test_sync_does_not_undo_a_cancellation(cluster, command):
     assert dataset.list_outputs() == []
     dataset.run_sync()
     dataset.check_records([records])
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("is_planned", [False, True])
+def test_late_output_adds_only_the_versions_that_its_plan_has_seen(cluster, is_planned):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    parts = [dataset.deliver_file(f"{FIRST}/{name}.dat") for name in "ab"]
+    dataset.run_sync()
+    parts.append(dataset.deliver_file(f"{FIRST}/late.dat", make_scans(300)))
+    if is_planned:
+        dataset.deliver_file(f"{FIRST}/z.dat", make_scans(200))
+    gate = cluster.create_gate()
+    sync = dataset.start_sync(faults=gate.make_rule("dataset.after_begin"))
+    sync.wait_for_fault("dataset.after_begin")
+    dataset.delete_file(f"{FIRST}/a.dat")
+    dataset.deliver_file(f"{FIRST}/z.dat")
+    parts.append(dataset.deliver_file(f"{FIRST}/later.dat", make_scans(100)))
+    gate.open()
+    assert sync.wait_for_exit() == 4
+    assert list_pending_files(dataset) == [(f"{FIRST}/z.dat", "ambiguous")]
+    dataset.check_records(parts)
+
+
+@pytest.mark.parametrize("point", ["sync.planned", "dataset.after_begin"])
+@pytest.mark.parametrize("name", ["b.dat", "c.dat"])
+def test_paused_night_takes_no_later_delivery_from_a_reused_input(cluster, point, name):
+    def make_arguments(day):
+        return ("dataset", "sync", *dataset.get_cluster_options(), "--input",
+                dataset.get_file_url("inbox"), "--output", dataset.url, "--key", KEY, "--stable",
+                "--partition", day)
+
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    first = dataset.deliver_file("inbox/a.dat")
+    cluster.run_command(*make_arguments(FIRST))
+    second = dataset.deliver_file("inbox/b.dat")
+    gate = cluster.create_gate()
+    sync = cluster.start_process(*make_arguments(FIRST), faults=gate.make_rule(point))
+    sync.wait_for_fault(point)
+    cluster.run_command(*make_arguments(SECOND))
+    late = dataset.deliver_file(f"inbox/{name}")
+    gate.open()
+    assert sync.wait_for_exit() == 0
+    dataset.check_records([first], "--partition", FIRST, "--strict")
+    cluster.run_command(*make_arguments(SECOND), *REPLACE)
+    dataset.check_records([first, late] if name == "b.dat" else [first, second, late], "--strict")
+
+
+@pytest.mark.parametrize("is_backfill", [False, True])
+def test_job_that_outlives_its_command_leaves_no_unreported_gap(cluster, is_backfill):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    sorted_day, new_day = ("2027-03-03", FIRST) if is_backfill else (FIRST, "2027-03-03")
+    dataset.deliver_file(f"{sorted_day}/a.dat")
+    dataset.run_sync()
+    dataset.deliver_file(f"{new_day}/a.dat")
+    sync, gate = start_blocked_sync(dataset, "dataset.before_commit", "--partition", new_day)
+    sync.kill()
+    gate.open()
+    wait_until(lambda: count_records(dataset) == 1000, "the job commits")
+    assert list_pending_files(dataset) == [(SECOND, "missed")]
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("has_output", [False, True])
+@pytest.mark.parametrize("is_published", [False, True])
+def test_exclusion_is_recorded_beside_an_open_transaction(cluster, is_named, has_output,
+                                                          is_published):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    parts = []
+    if has_output:
+        parts.append(dataset.deliver_file(f"{FIRST}/a.dat"))
+        dataset.run_sync()
+    parts.append(dataset.deliver_file(f"{FIRST}/b.dat"))
+    coordinator = cluster.coordinators[0]
+    if is_published:
+        # The job has its claim, and commits after the declaration.
+        coordinator.restart("dataset.after_claim=kill")
+        sync = dataset.start_sync()
+        coordinator.wait_for_kill("dataset.after_claim")
+        sync.kill()
+    else:
+        dataset.start_sync(faults="dataset.after_begin=kill").wait_for_kill("dataset.after_begin")
+        coordinator.kill()
+    dataset.deliver_file(f"{FIRST}/test.dat")
+    dataset.run_sync("--exclude", "test.dat", "--connect-timeout", "100ms",
+                     *("--partition", FIRST) * is_named, expected_status=3)
+    if is_published:
+        dataset.delete_file(f"{FIRST}/test.dat")
+    coordinator.start()
+    if is_published:
+        wait_until(lambda: count_records(dataset) == 500 * len(parts), "the job commits")
+        dataset.deliver_file(f"{FIRST}/test.dat")
+    dataset.run_sync()
+    dataset.check_records(parts, "--strict")

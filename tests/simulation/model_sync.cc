@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "base/refusal_reason.h"
+#include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
 #include "dataset/transaction_recovery.h"
@@ -109,7 +110,12 @@ Result<dataset::Changes> ModelSync::plan_transaction(const dataset::Log& log, bo
   const proto::Partition* const partition = dataset::find_partition(head, partition_);
   if (partition == nullptr) return changes;
   *pending.mutable_resolved() = partition->pending_files();  // The job reads them again.
-  if (is_final || partition->outputs().empty() || world_.loop.draw_percent(50)) return changes;
+  if (partition->outputs().empty()) return changes;
+  // A later output adds only the files of its plan.
+  for (const auto& [url, version] : world_.input.get_versions()) {
+    *pending.add_added() = dataset::make_pending_url(url, proto::PendingFile::LATE);
+  }
+  if (is_final || world_.loop.draw_percent(50)) return changes;
   for (const proto::DatasetOutput& output : partition->outputs()) {
     transaction.add_superseded_paths(output.path());
   }
