@@ -11,9 +11,9 @@
 namespace rangesort::partition {
 
 struct ExternalCuts {
-  std::vector<sort::Cut> hints;  // Increasing. Each is the start of a value.
-  // The ranges between the hints, if those keys prove that each is nonempty, within the balance
-  // limit and one window, wherever the job's other runs have their records. Otherwise empty.
+  std::vector<sort::Cut> hints;  // Increasing. For the Rebalancer, if there are no ranges.
+  // Ranges between values, if the keys prove that each is nonempty, within the balance limit and
+  // one window, wherever the job's other runs have their records. Otherwise empty.
   std::vector<proto::Range> ranges;
 };
 

@@ -1,6 +1,7 @@
 #include "partition/external_runs.h"
 
 #include "partition/identity_hash.h"
+#include "partition/key_interpolator.h"
 #include "partition/splits.h"
 #include "sort/cut_message.h"
 
@@ -9,6 +10,10 @@ namespace {
 
 // A run with this many files gets its own cache of about as many.
 constexpr uint32_t kMinCachedFileCount = 128;
+// A reducer reads whole blocks, and so about this much more than each of its slices.
+constexpr uint64_t kSliceOverheadBytes = 512 * kKiB;
+// An alphabet needs no more keys than this many files have.
+constexpr uint32_t kMaxAlphabetFileCount = 8192;
 
 // Keeps the samples between the cuts, and the nearest one beyond each.
 void trim_samples(const proto::Interval& interval, proto::SortedRange& range) {
@@ -71,7 +76,8 @@ std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job) {
 }
 
 Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& job,
-                                                      uint64_t slot_bytes) {
+                                                      uint64_t slot_bytes,
+                                                      uint64_t max_range_bytes) {
   std::vector<ExternalRun> runs = list_external_runs(job);
   if (runs.empty()) return runs;
   const proto::JobRequest& request = job.request();
@@ -86,16 +92,19 @@ Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& jo
   if (request.range_size_bytes() > 0) {
     requested_count = std::min(requested_count, job.input_bytes() / request.range_size_bytes() + 1);
   }
+  const uint64_t max_run_count = std::ranges::all_of(runs, &ExternalRun::can_be_mapped)
+                                     ? max_range_bytes / kSliceOverheadBytes
+                                     : runs.size();
   uint64_t stream_bytes = 0;
   uint64_t size_bytes = 0;
   uint64_t file_count = 0;
   const auto add_run = [&](const ExternalRun& run) {
     stream_bytes += get_stream_bytes(run);
     size_bytes += run.size_bytes;
-    file_count += run.end_file_index - run.first_file_index;
+    file_count += run.get_file_count();
   };
   const auto fits_reducer = [&](bool has_other_runs, size_t run_count) {
-    return stream_bytes <= get_buffer_bytes(has_other_runs) &&
+    return stream_bytes <= get_buffer_bytes(has_other_runs) && run_count <= max_run_count &&
            std::max(run_count, file_count / requested_count) <= kMaxExternalFilesPerTask;
   };
   std::ranges::for_each(runs, add_run);
@@ -128,15 +137,53 @@ uint64_t sum_unit_counts(std::span<const ExternalRun> runs) {
   return sum;
 }
 
-ExternalFileIndex::ExternalFileIndex(const proto::JobRecord& job,
-                                     std::span<const ExternalRun> runs) {
+const ExternalRun* find_dominant_run(std::span<const ExternalRun> runs, uint64_t unit_count) {
+  const auto run = std::ranges::find_if(
+      runs, [&](const ExternalRun& run) { return run.unit_count >= unit_count - unit_count / 10; });
+  return run == runs.end() ? nullptr : &*run;
+}
+
+// The largest group may exceed the mean by 2%, a fifth of what the balance limit allows.
+bool has_even_file_groups(const ExternalRun& run, uint64_t range_count) {
+  const uint64_t file_count = run.get_file_count();
+  return range_count <= file_count && round_up(file_count, range_count) <= file_count * 51 / 50;
+}
+
+void visit_known_keys(const proto::SortedRange& range,
+                      absl::FunctionRef<void(const std::string& key, uint64_t offset)> visit_key) {
+  proto::KeySamples samples;
+  RS_CHECK(samples.ParseFromString(range.samples()));
+  visit_key(range.first_key(), 0);
+  for (int index = 0; index < samples.keys_size(); ++index) {
+    visit_key(samples.keys(index), samples.offsets(index));
+  }
+  visit_key(range.last_key(), range.unit_count());
+}
+
+// It takes whole runs, since the first files of one have only its smallest keys.
+std::string build_key_alphabet(const proto::JobRecord& job, std::span<const ExternalRun> runs) {
+  const proto::PinnedInputs inputs(job);
+  KeyAlphabetBuilder builder;
+  uint64_t file_count = 0;
+  for (const ExternalRun& run : runs) {
+    for (uint32_t index = run.first_file_index; index < run.end_file_index; ++index) {
+      visit_known_keys(inputs.get_file(index).sorted_range(),
+                       [&](const std::string& key, uint64_t) { builder.add_key(key); });
+    }
+    if ((file_count += run.get_file_count()) >= kMaxAlphabetFileCount) break;
+  }
+  return builder.serialize_alphabet();
+}
+
+ExternalFileIndex::ExternalFileIndex(const proto::JobRecord& job, std::span<const ExternalRun> runs)
+    : key_alphabet_(build_key_alphabet(job, runs)) {
   const auto inputs = std::make_shared<proto::PinnedInputs>(job);
   for (const ExternalRun& run : runs) {
     runs_.push_back({run.run_id,
                      run.first_file_index,
                      {},
                      run.sources.value_or(proto::RangeSources()).retracted_indexes(),
-                     run.end_file_index - run.first_file_index < kMinCachedFileCount
+                     run.get_file_count() < kMinCachedFileCount
                          ? inputs
                          : std::make_shared<proto::PinnedInputs>(job)});
     for (uint32_t index = run.first_file_index; index < run.end_file_index; ++index) {
@@ -150,6 +197,7 @@ void ExternalFileIndex::add_files(const proto::Interval& interval,
                                   proto::ExternalInput& input) const {
   const sort::Cut lower = sort::read_cut_message(interval.lower());
   const sort::Cut upper = sort::read_cut_message(interval.upper());
+  input.set_key_alphabet(key_alphabet_);
   for (const IndexedRun& run : runs_) {
     proto::ExternalFiles& files = *input.add_runs();
     files.set_run_id(run.run_id);

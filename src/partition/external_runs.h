@@ -6,11 +6,14 @@
 // See journal/external-runs.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/memory_layout.h"
@@ -24,8 +27,15 @@ namespace rangesort::partition {
 
 // What a thread needs to read and check blocks.
 inline constexpr uint64_t kExternalWorkspaceBytes = kMiB;
+// The threads of a task that read from an object store: one for each night of a month.
+inline constexpr size_t kExternalConcurrency = 32;
 // A task's message, which is outside the arena, lists its files.
 inline constexpr uint64_t kMaxExternalFilesPerTask = 4096;
+
+// Returns what a thread needs to search a file, including the decoder's copies of a row.
+constexpr uint64_t get_search_workspace_bytes(uint64_t max_row_bytes) {
+  return kExternalWorkspaceBytes + 4 * max_row_bytes;
+}
 
 // Returns the least memory in which a reducer buffers `size_bytes` of a run. A buffer that is
 // smaller than a block reads that block several times. Below 64 KiB, maps would cost less.
@@ -59,17 +69,36 @@ struct ExternalRun {
   std::optional<proto::RangeSources> sources;  // Of its first file.
   // False if only that file has the retracted indexes, or in a compaction of fixed-width records.
   bool can_be_mapped = true;
+
+  uint32_t get_file_count() const { return end_file_index - first_file_index; }
 };
 
 // Returns the runs in input order. Before the plan, these are the candidates.
 std::vector<ExternalRun> list_external_runs(const proto::JobRecord& job);
 
 // Returns the largest candidates that a reducer with `slot_bytes` can read together, in input
-// order. Returns kInvalidArgument if that omits one that cannot be mapped.
+// order. Returns kInvalidArgument if that omits one that cannot be mapped. If the mean range is
+// limited to `max_range_bytes`, it omits those whose slices would be smaller than their edge
+// blocks.
 Result<std::vector<ExternalRun>> select_external_runs(const proto::JobRecord& job,
-                                                      uint64_t slot_bytes);
+                                                      uint64_t slot_bytes,
+                                                      uint64_t max_range_bytes);
 
 uint64_t sum_unit_counts(std::span<const ExternalRun> runs);
+
+// Returns the run that has nearly all of a job's `unit_count`, or null. Its files are then about as
+// balanced in the job as they are in their output.
+const ExternalRun* find_dominant_run(std::span<const ExternalRun> runs, uint64_t unit_count);
+
+// Returns whether `range_count` groups of the files of `run` can have about equal file counts.
+bool has_even_file_groups(const ExternalRun& run, uint64_t range_count);
+
+// Visits the first key at offset 0, the samples, and the last key at the file's unit count.
+void visit_known_keys(const proto::SortedRange& range,
+                      absl::FunctionRef<void(const std::string& key, uint64_t offset)> visit_key);
+
+// Returns ExternalInput.key_alphabet.
+std::string build_key_alphabet(const proto::JobRecord& job, std::span<const ExternalRun> runs);
 
 // Finds the files that a reduce reads. `job` must outlive it.
 class ExternalFileIndex {
@@ -90,6 +119,7 @@ class ExternalFileIndex {
   };
 
   std::vector<IndexedRun> runs_;
+  std::string key_alphabet_;
 };
 
 }  // namespace rangesort::partition

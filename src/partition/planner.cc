@@ -305,15 +305,33 @@ uint64_t limit_external_ranges(uint64_t range_count, const RecordTotals& totals,
                                uint64_t thread_count) {
   if (totals.external_runs.empty()) return range_count;
   uint64_t file_count = 0;
-  for (const ExternalRun& run : totals.external_runs) {
-    file_count += run.end_file_index - run.first_file_index;
-  }
+  for (const ExternalRun& run : totals.external_runs) file_count += run.get_file_count();
   const uint64_t run_bytes = totals.input_bytes / totals.external_runs.size();
   const uint64_t max_count =
       std::max(run_bytes / kPreferredExternalSliceBytes / thread_count * thread_count,
                std::min(thread_count, run_bytes / kMinExternalSliceBytes));
   return std::max(std::min(range_count, max_count),
                   divide_rounding_up(file_count, kMaxExternalFilesPerTask));
+}
+
+// Ranges that are whole files of a dominant run need no search. Returns a count of such ranges if
+// it is near `range_count` and keeps the threads busy, and otherwise `range_count`.
+uint64_t align_external_ranges(uint64_t range_count, const RecordTotals& totals,
+                               uint64_t thread_count) {
+  const ExternalRun* const run = find_dominant_run(totals.external_runs, totals.record_count);
+  if (run == nullptr || range_count == 0) return range_count;
+  const uint64_t count = divide_rounding_up(
+      run->get_file_count(), std::max<uint64_t>(run->get_file_count() / range_count, 1));
+  const bool is_efficient = count >= std::max(2 * thread_count, range_count / kWaveCount);
+  return is_efficient && has_even_file_groups(*run, count) ? count : range_count;
+}
+
+// Returns the mean size of a range that the store's upload limit forces, or else UINT64_MAX.
+uint64_t get_max_mean_range_bytes(const proto::JobRequest& request, const ClusterCapacity& cluster,
+                                  uint64_t input_bytes) {
+  if (!is_s3_url(request.output_url())) return UINT64_MAX;
+  const uint64_t max_file_bytes = get_max_s3_range_bytes(request, cluster.output_buffer_bytes);
+  return input_bytes > max_file_bytes ? max_file_bytes / 2 : UINT64_MAX;
 }
 
 // `preferred_count` is 0 if there is no preference.
@@ -354,9 +372,11 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, const Reco
       {std::max(window_count, get_min_task_count(input_bytes, reduces)),
        std::max(kMaxDefaultRangeCount, kWaveCount * reduces.slot_count),
        record_count / kMinBalancedRecordCount / reduces.thread_count * reduces.thread_count});
-  const uint64_t parallel_count = limit_external_ranges(
-      choose_task_count(std::max(default_count, min_count), input_bytes, reduces), totals,
-      reduces.thread_count);
+  const uint64_t parallel_count = align_external_ranges(
+      limit_external_ranges(
+          choose_task_count(std::max(default_count, min_count), input_bytes, reduces), totals,
+          reduces.thread_count),
+      totals, reduces.thread_count);
   const uint64_t range_count = std::min(
       record_count, requested_count != 0 ? requested_count : std::max(parallel_count, min_count));
   if (range_count > kMaxRangeCount) {
@@ -473,7 +493,10 @@ Result<proto::PlanChange> plan_input(const proto::JobRecord& job, const sort::Re
                                      bool force_map_merge, uint64_t input_bytes) {
   proto::PlanChange change;
   const ClusterCapacity cluster = get_capacity(job, workers, keeps_plan(job));
-  RS_ASSIGN_OR_RETURN(const auto external_runs, select_external_runs(job, cluster.slot_bytes));
+  RS_ASSIGN_OR_RETURN(
+      const auto external_runs,
+      select_external_runs(job, cluster.slot_bytes,
+                           get_max_mean_range_bytes(job.request(), cluster, input_bytes)));
   uint64_t external_bytes = 0;
   for (const ExternalRun& run : external_runs) external_bytes += run.size_bytes;
   const uint64_t record_count =

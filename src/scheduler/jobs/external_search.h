@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "partition/external_runs.h"
 #include "partition/rebalancer.h"
@@ -30,6 +31,7 @@ class ExternalSearch final : public Stage {
   const uint32_t round_index_;
   const uint64_t file_count_;
   const uint32_t task_count_;
+  const std::string key_alphabet_;
   TaskSet tasks_;
 };
 
