@@ -34,10 +34,8 @@ std::optional<size_t> match_key(const output::OutputFormat& job, const output::M
     return std::nullopt;
   }
   if (!job.is_text()) return job.get_layout().get_key_size();
-  // A reducer holds several rows of each output, and a search needs one to start in each block.
-  const bool has_short_rows =
-      manifest.max_row_bytes > 0 && manifest.max_row_bytes <= text::kMaxSmallRecordBytes;
-  return has_short_rows ? std::optional(sort::kMaxCutKeySize) : std::nullopt;
+  // The plan reserves memory by this size; see partition::select_external_runs.
+  return manifest.max_row_bytes > 0 ? std::optional(sort::kMaxCutKeySize) : std::nullopt;
 }
 
 // Takes every stride-th sample. They only save reads, so those that contradict the range are
@@ -78,6 +76,10 @@ RangeFiles find_range_files(const ListedOutput& output,
 // Requires: no element of `files` is null.
 void describe_sources(const ListedOutput& output, uint32_t first_index, const RangeFiles& files) {
   const output::Manifest& manifest = output.manifest;
+  // Long rows may not fit in a reducer's stream, so maps must be able to replace their run.
+  const bool omits_copies =
+      files.size() * manifest.retracted_sources.size() > kMaxCopiedIndexCount &&
+      manifest.max_row_bytes <= text::kMaxSmallRecordBytes;
   for (size_t index = 0; index < files.size(); ++index) {
     const output::ManifestRange& range = manifest.ranges[index];
     proto::RangeSources& sources = *files[index]->mutable_sources();
@@ -90,8 +92,7 @@ void describe_sources(const ListedOutput& output, uint32_t first_index, const Ra
       column.set_url(storage::join_url(output.url, range.sources.path));
       column.set_seed(range.sources.seed);
     }
-    const bool is_large = files.size() * manifest.retracted_sources.size() > kMaxCopiedIndexCount;
-    if (index > 0 && is_large && files[index]->has_sorted_range()) continue;
+    if (index > 0 && omits_copies && files[index]->has_sorted_range()) continue;
     for (const output::RetractedSource& source : manifest.retracted_sources) {
       sources.add_retracted_indexes(source.index);
       if (index > 0) continue;

@@ -23,18 +23,28 @@ Status FrameReader::read_blocks(uint64_t offset_bytes, std::span<std::byte> reco
     heap_workspace = std::make_unique_for_overwrite<std::byte[]>(size_bytes);
     workspace = {heap_workspace.get(), size_bytes};
   }
+  for (std::span<const uint64_t> rest = offsets; rest.size() > 1;) {
+    const size_t count =
+        std::ranges::upper_bound(rest, rest[0] + workspace.size()) - rest.begin() - 1;
+    RS_CHECK(count > 0);
+    const std::span<std::byte> frames = workspace.first(rest[count] - rest[0]);
+    RS_RETURN_IF_ERROR(storage::read_stored_range(file_, rest[0], frames));
+    RS_RETURN_IF_ERROR(
+        decode_frames(rest.first(count + 1), frames,
+                      take_prefix(records, std::min(records.size(), count * block_bytes_))));
+    rest = rest.subspan(count);
+  }
+  return {};
+}
+
+Status FrameReader::decode_frames(std::span<const uint64_t> offsets,
+                                  std::span<const std::byte> frames,
+                                  std::span<std::byte> records) const {
   compression::FrameDecoder decoder(checks_checksums_);
-  std::span<std::byte> frames;
   for (size_t index = 0; index + 1 < offsets.size(); ++index) {
-    if (frames.empty()) {
-      const uint64_t max_offset = offsets[index] + workspace.size();
-      frames = workspace.first(*std::prev(std::ranges::upper_bound(offsets, max_offset)) -
-                               offsets[index]);
-      RS_RETURN_IF_ERROR(storage::read_stored_range(file_, offsets[index], frames));
-    }
-    const std::span<std::byte> frame = take_prefix(frames, offsets[index + 1] - offsets[index]);
-    const Status status =
-        decoder.decode_frame(frame, take_prefix(records, std::min(records.size(), block_bytes_)));
+    const Status status = decoder.decode_frame(
+        frames.subspan(offsets[index] - offsets[0], offsets[index + 1] - offsets[index]),
+        take_prefix(records, std::min(records.size(), block_bytes_)));
     if (!status.ok()) {
       return make_path_error(StatusCode::kDataLoss, file_.url(),
                              "file={}: the zstd frame at offset_bytes={} is corrupt: {}",
@@ -58,7 +68,9 @@ Result<std::vector<uint64_t>> FrameReader::locate_frames(size_t begin_index, siz
   std::vector<uint64_t> offsets = copy_offsets(cached_offsets_, begin_index - first_cached_index_,
                                                end_index - first_cached_index_);
   // A read of a whole output would otherwise keep 30 MB of offsets for each terabyte.
-  if (end_index * block_bytes_ >= file_.size_bytes()) cached_offsets_ = std::vector<uint64_t>();
+  if (max_cached_count_ == UINT32_MAX && end_index * block_bytes_ >= file_.size_bytes()) {
+    cached_offsets_ = std::vector<uint64_t>();
+  }
   return offsets;
 }
 

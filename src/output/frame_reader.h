@@ -32,10 +32,15 @@ class FrameReader {
   Status read_blocks(uint64_t offset_bytes, std::span<std::byte> records,
                      std::span<std::byte> workspace = {});
 
- private:
   // Returns the start of each of these frames, and then the end of the last.
   Result<std::vector<uint64_t>> locate_frames(size_t begin_index, size_t end_index);
-  // Likewise for all frames.
+
+  // Fills `records` from `frames`, which are the stored bytes between `offsets`.
+  Status decode_frames(std::span<const uint64_t> offsets, std::span<const std::byte> frames,
+                       std::span<std::byte> records) const;
+
+ private:
+  // As locate_frames, for all frames.
   Result<std::vector<uint64_t>> read_seek_table() const;
 
   const proto::InputFile file_;

@@ -67,21 +67,74 @@ Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> reco
   RS_RETURN_IF_ERROR(frames_ ? frames_->read_blocks(offset_bytes, records, workspace)
                              : storage::read_file_range(file_, offset_bytes, records));
   if (blocks_.checksums == nullptr) return absl::OkStatus();
+  return check_blocks(blocks, records, [&](uint64_t index) { return read_block_checksum(index); });
+}
+
+Result<std::vector<uint64_t>> RangeReader::locate_blocks(RecordInterval blocks) const {
+  const uint64_t block_units = blocks_.block_unit_count;
+  if (frames_) {
+    return frames_->locate_frames(blocks.begin / block_units,
+                                  divide_rounding_up(blocks.end, block_units));
+  }
+  std::vector<uint64_t> offsets;
+  for (uint64_t begin = blocks.begin; begin < blocks.end + block_units; begin += block_units) {
+    offsets.push_back(file_.header_bytes() + std::min(begin, blocks.end) * blocks_.unit_size);
+  }
+  return offsets;
+}
+
+Status RangeReader::load_blocks(StoredBlocks& stored) const {
+  stored.checksums.resize(stored.offsets.size() - 1);
+  uint64_t block_index = stored.units.begin / blocks_.block_unit_count;
+  for (uint64_t& checksum : stored.checksums) {
+    RS_ASSIGN_OR_RETURN(checksum, read_block_checksum(block_index++));
+  }
+  return storage::read_stored_range(file_, stored.offsets.front(), stored.bytes);
+}
+
+Status RangeReader::decode_blocks(const StoredBlocks& stored, RecordInterval blocks,
+                                  std::span<std::byte> records) const {
+  RS_CHECK(stored.units.begin <= blocks.begin && blocks.end <= stored.units.end);
+  const uint64_t block_units = blocks_.block_unit_count;
+  const std::span<const uint64_t> offsets =
+      std::span(stored.offsets)
+          .subspan((blocks.begin - stored.units.begin) / block_units,
+                   divide_rounding_up(blocks.get_count(), block_units) + 1);
+  const std::span<const std::byte> bytes = stored.bytes.subspan(
+      offsets.front() - stored.offsets.front(), offsets.back() - offsets.front());
+  if (frames_) {
+    RS_RETURN_IF_ERROR(frames_->decode_frames(offsets, bytes, records));
+  } else {
+    std::ranges::copy(bytes, records.begin());
+  }
+  return check_blocks(blocks, records, [&](uint64_t index) -> Result<uint64_t> {
+    return stored.checksums[index - stored.units.begin / block_units];
+  });
+}
+
+Status RangeReader::check_blocks(RecordInterval blocks, std::span<const std::byte> records,
+                                 absl::FunctionRef<Result<uint64_t>(uint64_t)> get_checksum) const {
+  const uint32_t unit_size = blocks_.unit_size;
   for (uint64_t begin = blocks.begin; begin < blocks.end; begin += blocks_.block_unit_count) {
     const uint64_t block_index = begin / blocks_.block_unit_count;
     const std::span<const std::byte> block = records.subspan(
         (begin - blocks.begin) * unit_size, find_block(begin).get_count() * unit_size);
     const uint64_t checksum = compute_block_checksum(block, block_index, blocks_.block_digest);
-    RS_ASSIGN_OR_RETURN(const BlockEntry entry, read_block_entry(block_index));
-    if (checksum != entry.checksum) {
+    RS_ASSIGN_OR_RETURN(const uint64_t expected_checksum, get_checksum(block_index));
+    if (checksum != expected_checksum) {
       return make_path_error(StatusCode::kDataLoss, get_url(),
                              "file={}: the block at offset_bytes={} has checksum={:016x}, but "
                              "checksum_file={} has checksum={:016x}",
                              get_url(), begin * unit_size, checksum, blocks_.checksums->get_url(),
-                             entry.checksum);
+                             expected_checksum);
     }
   }
   return absl::OkStatus();
+}
+
+Result<uint64_t> RangeReader::read_block_checksum(uint64_t block_index) const {
+  RS_ASSIGN_OR_RETURN(const BlockEntry entry, read_block_entry(block_index));
+  return entry.checksum;
 }
 
 Result<BlockEntry> RangeReader::read_block_entry(uint64_t block_index) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <functional>
@@ -73,6 +74,14 @@ struct RangeBlocks {
   bool checks_frames = true;
 };
 
+// Consecutive blocks as they are stored, with all that is needed to decode and check them.
+struct StoredBlocks {
+  RecordInterval units;
+  std::vector<uint64_t> offsets;  // In the stored file: of each block, and of the end of the last.
+  std::vector<uint64_t> checksums;
+  std::span<std::byte> bytes;
+};
+
 // A block is the smallest part of the file that can be read and checked. Intervals count units.
 // Thread-safe.
 class RangeReader {
@@ -95,6 +104,15 @@ class RangeReader {
   Status read_blocks(RecordInterval blocks, std::span<std::byte> records,
                      std::span<std::byte> workspace = {}) const;
 
+  // These three do the work of read_blocks in steps. Require: the file has block checksums.
+  // Returns the offsets for StoredBlocks.
+  Result<std::vector<uint64_t>> locate_blocks(RecordInterval blocks) const;
+  // Fills the checksums and the bytes.
+  Status load_blocks(StoredBlocks& stored) const;
+  // Makes no request. `blocks` are among those of `stored`.
+  Status decode_blocks(const StoredBlocks& stored, RecordInterval blocks,
+                       std::span<std::byte> records) const;
+
   // Only read_blocks shows that the entry is intact. Without a block index, it has only the
   // checksum. Requires: the file has block checksums.
   Result<BlockEntry> read_block_entry(uint64_t block_index) const;
@@ -108,6 +126,10 @@ class RangeReader {
   void release_checksums() const;
 
  private:
+  // `get_checksum` takes the index of a block in the file.
+  Status check_blocks(RecordInterval blocks, std::span<const std::byte> records,
+                      absl::FunctionRef<Result<uint64_t>(uint64_t)> get_checksum) const;
+  Result<uint64_t> read_block_checksum(uint64_t block_index) const;
   // Returns the index of the block's first word in the checksum file.
   uint64_t locate_checksum(uint64_t block_index) const;
 

@@ -172,13 +172,34 @@ Status read_source_indexes(const proto::SourceColumnFile& column, uint64_t first
     std::ranges::fill(source_indexes, 0);
     return {};
   }
-  const uint64_t block_begin = first_record_index - first_record_index % kSourceBlockRecordCount;
-  const uint64_t block_end =
-      std::min(round_up(end_index, kSourceBlockRecordCount), column.record_count());
-  std::vector<std::byte> buffer(get_source_column_bytes(block_end - block_begin, source_count));
-  std::span<std::byte> blocks = buffer;
-  RS_RETURN_IF_ERROR(
-      read_column_bytes(column, get_source_column_bytes(block_begin, source_count), blocks));
+  SourceBlocks blocks = locate_source_blocks(column, first_record_index, end_index);
+  std::vector<std::byte> buffer(
+      get_source_column_bytes(blocks.end_index - blocks.begin_index, source_count));
+  blocks.bytes = buffer;
+  RS_RETURN_IF_ERROR(load_source_blocks(column, blocks));
+  return decode_source_indexes(column, blocks, first_record_index, source_indexes);
+}
+
+SourceBlocks locate_source_blocks(const proto::SourceColumnFile& column, uint64_t begin_index,
+                                  uint64_t end_index) {
+  end_index = std::min(round_up(end_index, kSourceBlockRecordCount), column.record_count());
+  return {std::min(begin_index - begin_index % kSourceBlockRecordCount, end_index), end_index};
+}
+
+Status load_source_blocks(const proto::SourceColumnFile& column, const SourceBlocks& blocks) {
+  return read_column_bytes(
+      column, get_source_column_bytes(blocks.begin_index, column.source_count()), blocks.bytes);
+}
+
+Status decode_source_indexes(const proto::SourceColumnFile& column, const SourceBlocks& loaded,
+                             uint64_t first_record_index, std::span<uint32_t> source_indexes) {
+  const uint32_t source_count = column.source_count();
+  const uint64_t end_index = first_record_index + source_indexes.size();
+  RS_CHECK(loaded.begin_index <= first_record_index && end_index <= loaded.end_index);
+  const auto [block_begin, block_end, _] =
+      locate_source_blocks(column, first_record_index, end_index);
+  std::span<std::byte> blocks =
+      loaded.bytes.subspan(get_source_column_bytes(block_begin - loaded.begin_index, source_count));
   const size_t bit_count = get_index_bit_count(source_count);
   const uint64_t mask = (uint64_t{1} << bit_count) - 1;
   for (uint64_t begin = block_begin; begin < block_end; begin += kSourceBlockRecordCount) {

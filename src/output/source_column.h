@@ -73,6 +73,23 @@ class SourceColumnWriter {
 Status read_source_indexes(const proto::SourceColumnFile& column, uint64_t first_record_index,
                            std::span<uint32_t> source_indexes);
 
+// Consecutive blocks of a column as they are stored, from which indexes are read without a request.
+struct SourceBlocks {
+  uint64_t begin_index = 0;  // Of records.
+  uint64_t end_index = 0;
+  std::span<std::byte> bytes;
+};
+
+// These three do the work of read_source_indexes in steps. Require: there are several sources.
+// Returns the blocks that have these records, as far as they exist, without bytes.
+SourceBlocks locate_source_blocks(const proto::SourceColumnFile& column, uint64_t begin_index,
+                                  uint64_t end_index);
+// The bytes must have the size get_source_column_bytes of the blocks' records.
+Status load_source_blocks(const proto::SourceColumnFile& column, const SourceBlocks& blocks);
+// The records must be those of `blocks`.
+Status decode_source_indexes(const proto::SourceColumnFile& column, const SourceBlocks& blocks,
+                             uint64_t first_record_index, std::span<uint32_t> source_indexes);
+
 // Returns the indexes of consecutive records, and reads ahead. Not thread-safe.
 class SourceColumnCursor {
  public:

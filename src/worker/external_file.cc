@@ -1,13 +1,13 @@
 #include "worker/external_file.h"
 
 #include <algorithm>
-#include <boost/iterator/counting_iterator.hpp>
-#include <tuple>
 
 #include "base/aligned_buffer.h"
+#include "base/parallel.h"
+#include "base/s3_url.h"
 #include "output/block_checksums.h"
-#include "output/source_column.h"
 #include "partition/external_runs.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 #include "text/part_decoder.h"
 #include "worker/failure_cause.h"
@@ -19,7 +19,6 @@ using output::kMaxBlockBytes;
 using output::RecordInterval;
 
 static_assert(partition::kExternalWorkspaceBytes >= 4 * kMaxBlockBytes);
-static_assert(2 * text::kMaxSmallRecordBytes <= kMaxBlockBytes);
 
 proto::InputFile make_unpinned_file(const proto::InputFile& pinned) {
   proto::InputFile file;
@@ -63,13 +62,14 @@ ExternalFile::ExternalFile(const output::OutputFormat& format, const proto::Inpu
       run_id_(run_id),
       unit_size_(format.is_text() ? 1 : format.get_layout().get_record_size()),
       header_bytes_(file.size_bytes() - get_range().unit_count() * unit_size_),
+      cached_block_count_(cached_block_count),
       checksums_(previous != nullptr &&
                          previous->checksums_->get_url() == get_range().checksum_url()
                      ? previous->checksums_
                      : std::make_shared<output::ChecksumFileReader>(
                            storage::make_input_file(
                                {get_range().checksum_url(), get_range().checksum_file_bytes()}),
-                           cached_block_count, /*max_page_count=*/1)),
+                           cached_block_count, /*max_page_count=*/2)),
       reader_(make_unpinned_file(file),
               {.unit_size = unit_size_,
                .block_unit_count = output::get_block_record_count(unit_size_),
@@ -78,7 +78,8 @@ ExternalFile::ExternalFile(const output::OutputFormat& format, const proto::Inpu
                .checksum_offset_bytes = get_range().checksum_offset_bytes(),
                .has_block_index = format.is_text(),
                .max_cached_frame_count = cached_block_count,
-               .checks_frames = false}) {}
+               .checks_frames = false}),
+      needs_metadata_(is_s3_url(file.url()) && proto::is_compressed(file)) {}
 
 uint64_t ExternalFile::round_to_block(uint64_t offset, uint64_t min_offset) const {
   const uint64_t start = reader_.find_block(header_bytes_ + offset).begin;
@@ -86,7 +87,8 @@ uint64_t ExternalFile::round_to_block(uint64_t offset, uint64_t min_offset) cons
 }
 
 Status ExternalFile::read_units(uint64_t offset, std::span<std::byte> units,
-                                std::span<std::byte> workspace) const {
+                                std::span<std::byte> workspace, const LoadedBlocks* loaded) const {
+  if (loaded == nullptr && !units.empty()) RS_RETURN_IF_ERROR(fetch_metadata(offset));
   const std::span<std::byte> block_buffer = take_prefix(workspace, kMaxBlockBytes);
   const uint64_t end = header_bytes_ + offset + units.size() / unit_size_;
   for (uint64_t position = header_bytes_ + offset; position < end;) {
@@ -96,14 +98,86 @@ Status ExternalFile::read_units(uint64_t offset, std::span<std::byte> units,
         is_whole ? reader_.find_blocks({position, end}, units.size()) : block;
     const uint64_t count = std::min(blocks.end, end) - position;
     const std::span<std::byte> part = take_prefix(units, count * unit_size_);
-    RS_RETURN_IF_ERROR(describe_error(reader_.read_blocks(
-        blocks, is_whole ? part : block_buffer.first(block.get_count() * unit_size_), workspace)));
+    const std::span<std::byte> records =
+        is_whole ? part : block_buffer.first(block.get_count() * unit_size_);
+    RS_RETURN_IF_ERROR(describe_error(loaded != nullptr
+                                          ? reader_.decode_blocks(loaded->stored, blocks, records)
+                                          : reader_.read_blocks(blocks, records, workspace)));
     if (!is_whole) {
       std::copy_n(&block_buffer[(position - block.begin) * unit_size_], part.size(), part.data());
     }
     position += count;
   }
   return {};
+}
+
+Status ExternalFile::fetch_metadata(uint64_t offset) const {
+  if (!needs_metadata_.exchange(false)) return {};
+  const uint64_t position = header_bytes_ + offset;
+  return describe_error(run_in_parallel(2, 2, [&](size_t index, size_t) {
+    return index == 0
+               ? reader_.locate_blocks(reader_.find_block(position)).status()
+               : reader_.read_block_entry(position / output::get_block_record_count(unit_size_))
+                     .status();
+  }));
+}
+
+// Of text, it includes the row that has started before the blocks, and is unchecked.
+Result<output::SourceBlocks> ExternalFile::locate_sources(RecordInterval blocks) const {
+  const proto::SourceColumnFile& column = file_.sources().column();
+  if (!format_.is_text()) return output::locate_source_blocks(column, blocks.begin, blocks.end);
+  RS_ASSIGN_OR_RETURN(const output::BlockEntry first,
+                      reader_.read_block_entry(blocks.begin / kMaxBlockBytes));
+  output::BlockEntry end = {.record_index = column.record_count()};
+  if (blocks.end < reader_.get_unit_count()) {
+    RS_ASSIGN_OR_RETURN(end, reader_.read_block_entry(blocks.end / kMaxBlockBytes));
+  }
+  return output::locate_source_blocks(column, std::max<uint64_t>(first.record_index, 1) - 1,
+                                      end.record_index);
+}
+
+Result<LoadedBlocks> ExternalFile::load_blocks(RecordInterval offsets, bool loads_sources,
+                                               std::span<std::byte> buffer) const {
+  RS_RETURN_IF_ERROR(fetch_metadata(offsets.begin));
+  const proto::SourceColumnFile& column = file_.sources().column();
+  loads_sources = loads_sources && column.source_count() > 1;
+  const uint64_t block_units = output::get_block_record_count(unit_size_);
+  LoadedBlocks loaded;
+  output::StoredBlocks& stored = loaded.stored;
+  stored.units = reader_.find_blocks({header_bytes_ + offsets.begin, header_bytes_ + offsets.end},
+                                     cached_block_count_ / 2 * kMaxBlockBytes);
+  const auto load_parts = [&]() -> Status {
+    RS_ASSIGN_OR_RETURN(stored.offsets, reader_.locate_blocks(stored.units));
+    const uint64_t max_end = stored.units.end;
+    size_t count = 0;
+    uint64_t source_bytes = 0;
+    for (; count + 1 < stored.offsets.size(); ++count) {
+      const uint64_t end = std::min(stored.units.begin + (count + 1) * block_units, max_end);
+      output::SourceBlocks sources;
+      if (loads_sources) {
+        RS_ASSIGN_OR_RETURN(sources, locate_sources({stored.units.begin, end}));
+      }
+      const uint64_t size_bytes = output::get_source_column_bytes(
+          sources.end_index - sources.begin_index, column.source_count());
+      const bool fits = stored.offsets[count + 1] - stored.offsets[0] + size_bytes <= buffer.size();
+      if (!fits && count > 0) break;
+      stored.units.end = end;
+      if (!fits) continue;
+      loaded.sources = sources;
+      source_bytes = size_bytes;
+    }
+    stored.offsets.resize(count + 1);
+    stored.offsets.shrink_to_fit();
+    stored.bytes = take_prefix(buffer, stored.offsets.back() - stored.offsets.front());
+    loaded.sources.bytes = buffer.first(source_bytes);
+    return run_in_parallel(source_bytes > 0 ? 2 : 1, 2, [&](size_t index, size_t) {
+      return index == 0 ? reader_.load_blocks(stored)
+                        : output::load_source_blocks(column, loaded.sources);
+    });
+  };
+  RS_RETURN_IF_ERROR(describe_error(load_parts()));
+  loaded.end_offset = stored.units.end - header_bytes_;
+  return loaded;
 }
 
 Result<uint64_t> ExternalFile::visit_rows(std::span<const std::byte> bytes, uint64_t offset,
@@ -141,10 +215,16 @@ Result<std::pair<uint64_t, uint64_t>> ExternalFile::locate_block_start(uint64_t 
   return std::pair(start - header_bytes_, entry->record_index);
 }
 
-Status ExternalFile::read_sources(uint64_t first_record_index,
-                                  std::span<uint32_t> source_indexes) const {
+Status ExternalFile::read_sources(uint64_t first_record_index, std::span<uint32_t> source_indexes,
+                                  const LoadedBlocks* loaded) const {
+  const proto::SourceColumnFile& column = file_.sources().column();
+  const bool is_loaded = loaded != nullptr && !source_indexes.empty() &&
+                         loaded->sources.begin_index <= first_record_index &&
+                         first_record_index + source_indexes.size() <= loaded->sources.end_index;
   return describe_error(
-      output::read_source_indexes(file_.sources().column(), first_record_index, source_indexes));
+      is_loaded ? output::decode_source_indexes(column, loaded->sources, first_record_index,
+                                                source_indexes)
+                : output::read_source_indexes(column, first_record_index, source_indexes));
 }
 
 Status ExternalFile::make_corruption_error(std::string_view problem) const {
@@ -162,115 +242,6 @@ Status ExternalFile::describe_error(const Status& status) const {
                                         "input={} differs from its manifest: {}",
                                         file_.sorted_output_url(), get_message(status)),
                         failure);
-}
-
-ExternalFileSearch::ExternalFileSearch(const ExternalFile& file, std::span<std::byte> workspace)
-    : file_(file), workspace_(workspace) {
-  RS_CHECK(samples_.ParseFromString(file.get_range().samples()));
-}
-
-RecordInterval ExternalFileSearch::locate_by_samples(const sort::Cut& cut) const {
-  const proto::SortedRange& range = file_.get_range();
-  const auto is_left = [&](const std::string& key, uint64_t offset) {
-    return sort::Cut{key, file_.run_id_, range.first_ordinal() + offset} < cut;
-  };
-  if (!is_left(range.first_key(), 0)) return {};
-  if (is_left(range.last_key(), range.unit_count() - 1)) {
-    return {range.unit_count(), range.unit_count()};
-  }
-  const int index = *std::partition_point(
-      boost::make_counting_iterator(0), boost::make_counting_iterator(samples_.keys_size()),
-      [&](int index) { return is_left(samples_.keys(index), samples_.offsets(index)); });
-  return {index == 0 ? 0 : samples_.offsets(index - 1),
-          index == samples_.keys_size() ? range.unit_count() : samples_.offsets(index)};
-}
-
-// Returns the offset of the first record that starts in or after the block of `offset`.
-Result<uint64_t> ExternalFileSearch::find_first_record(uint64_t offset) const {
-  const output::RangeReader& reader = file_.reader_;
-  if (!file_.format_.is_text()) return reader.find_block(offset).begin;
-  const Result<uint64_t> start = reader.find_record_start(
-      (file_.header_bytes_ + offset) / kMaxBlockBytes, reader.get_unit_count());
-  RS_RETURN_IF_ERROR(file_.describe_error(start.status()));
-  return std::max(*start, file_.header_bytes_) - file_.header_bytes_;
-}
-
-// Returns the units from `offset` to the end of the last record that starts in its block, at least.
-Result<std::span<const std::byte>> ExternalFileSearch::load_block(uint64_t offset) {
-  const output::RangeReader& reader = file_.reader_;
-  const uint64_t position = file_.header_bytes_ + offset;
-  const RecordInterval blocks = reader.find_blocks(
-      {position, reader.find_block(position).end + file_.get_range().max_row_bytes()},
-      2 * kMaxBlockBytes);
-  if (blocks.begin != loaded_units_.begin || loaded_bytes_.empty()) {
-    const std::span<std::byte> bytes = workspace_.first(blocks.get_count() * file_.unit_size_);
-    RS_RETURN_IF_ERROR(file_.describe_error(
-        reader.read_blocks(blocks, bytes, workspace_.subspan(2 * kMaxBlockBytes))));
-    loaded_units_ = blocks;
-    loaded_bytes_ = bytes;
-  }
-  return loaded_bytes_.subspan((position - blocks.begin) * file_.unit_size_);
-}
-
-Result<RecordInterval> ExternalFileSearch::locate_cut(const sort::Cut& cut, bool is_exact) {
-  RecordInterval bounds = locate_by_samples(cut);
-  bounds.begin = std::max(bounds.begin, min_cut_offset_);
-  bounds.end = std::max(bounds.end, bounds.begin);
-  const uint64_t block_count = output::get_block_record_count(file_.unit_size_);
-  while (bounds.get_count() > (is_exact ? 0 : 2 * block_count)) {
-    uint64_t start = bounds.begin;
-    if (bounds.get_count() > 2 * block_count) {
-      RS_ASSIGN_OR_RETURN(start, find_first_record(bounds.begin + bounds.get_count() / 2));
-      if (start < bounds.begin || start >= bounds.end) {
-        return file_.make_corruption_error("its block index is corrupt");
-      }
-    }
-    RS_ASSIGN_OR_RETURN(std::span<const std::byte> bytes, load_block(start));
-    bytes = bytes.first(std::min(bytes.size(), (bounds.end - start) * file_.unit_size_));
-    uint64_t left_end = start;
-    bool has_right_record = false;
-    if (file_.format_.is_text()) {
-      const auto is_left = [&](const sort::RowContent& row, uint64_t offset) {
-        has_right_record = !file_.is_left_of_cut(row, offset, cut);
-        return !has_right_record;
-      };
-      RS_ASSIGN_OR_RETURN(left_end, file_.visit_rows(bytes, start, is_left));
-    } else {
-      left_end += file_.count_left_records(bytes, start, cut);
-      has_right_record = (left_end - start) * file_.unit_size_ < bytes.size();
-    }
-    if (left_end == start && !has_right_record) {
-      return file_.make_corruption_error("a key sample is within a record");
-    }
-    if (left_end > start) bounds.begin = left_end;
-    if (has_right_record) bounds.end = left_end;
-  }
-  min_cut_offset_ = bounds.begin;
-  return bounds;
-}
-
-Result<std::string> ExternalFileSearch::read_key(uint64_t offset) {
-  if (!file_.format_.is_text()) {
-    RS_ASSIGN_OR_RETURN(const std::span<const std::byte> records, load_block(offset));
-    return file_.format_.get_layout().get_normalized_key(records.data());
-  }
-  RS_ASSIGN_OR_RETURN(uint64_t start, find_first_record(offset));
-  if (start > offset) {
-    RS_ASSIGN_OR_RETURN(start,
-                        find_first_record(offset - std::min<uint64_t>(offset, kMaxBlockBytes)));
-  }
-  if (last_row_offset_ <= offset) start = std::max(start, last_row_offset_);
-  std::optional<std::string> key;
-  const auto is_before = [&](const sort::RowContent& row, uint64_t row_offset) {
-    if (row_offset + row.record.size() > offset) key = sort::truncate_key(row.key);
-    return !key;
-  };
-  if (start <= offset) {
-    RS_ASSIGN_OR_RETURN(const std::span<const std::byte> bytes, load_block(start));
-    RS_ASSIGN_OR_RETURN(last_row_offset_, file_.visit_rows(bytes, start, is_before));
-  }
-  if (!key) return file_.make_corruption_error("its block index is corrupt");
-  return *std::move(key);
 }
 
 }  // namespace rangesort::worker

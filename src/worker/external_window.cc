@@ -12,13 +12,16 @@
 namespace rangesort::worker {
 namespace {
 
-// A stream's buffer, and so about one read. A small one stays in the processor's cache, whereas an
-// object store needs large requests.
-constexpr uint64_t kMaxLocalBufferBytes = kMiB;
-constexpr uint64_t kMaxRemoteBufferBytes = 32 * kMiB;
+// The decoded records of a stream. This size stays in the processor's cache,
+constexpr uint64_t kPreferredBufferBytes = kMiB;
+// and this one still takes a whole block whenever half of it is empty.
+constexpr uint64_t kMinPrefetchedBufferBytes = 512 * kKiB;
+// Two requests, each large enough to amortize its latency.
+constexpr uint64_t kMaxPrefetchBytes = 32 * kMiB;
 // The streams of a task share the heap for the offsets and checksums of this many blocks.
 constexpr uint64_t kCachedBlockCount = 32'768;
 constexpr uint64_t kMinCachedBlockCount = 64;
+constexpr uint64_t kMaxCachedBlockCount = 4096;
 
 }  // namespace
 
@@ -27,50 +30,56 @@ ExternalWindow::ExternalWindow(const output::OutputFormat& format,
                                fetch::SliceList fetched_slices,
                                std::span<const uint32_t> first_source_indexes,
                                std::span<std::byte> memory, TaskContext& context)
-    : options_{format, sort::read_cut_message(interval.lower()),
+    : options_{format,
+               partition::KeyInterpolator(input.key_alphabet()),
+               sort::read_cut_message(interval.lower()),
                interval.has_upper() ? std::optional(sort::read_cut_message(interval.upper()))
                                     : std::nullopt,
-               std::max(kCachedBlockCount / input.runs_size(), kMinCachedBlockCount),
-               first_source_indexes},
+               std::clamp(kCachedBlockCount / input.runs_size(), kMinCachedBlockCount,
+                          kMaxCachedBlockCount),
+               first_source_indexes,
+               context},
       fetched_slices_(std::move(fetched_slices)),
       memory_(memory),
-      context_(context) {
+      context_(context),
+      prefetcher_(context.get_stop_token()) {
   streams_.reserve(input.runs_size());
   for (const proto::ExternalFiles& run : input.runs()) {
     streams_.emplace_back(options_, run);
-    is_remote_ |= !run.files().empty() && is_s3_url(run.files(0).url());
+    if (run.files().empty()) continue;
+    is_remote_ |= is_s3_url(run.files(0).url());
+    max_row_bytes_ = std::max(max_row_bytes_, run.files(0).sorted_range().max_row_bytes());
   }
 }
 
 Status ExternalWindow::visit_streams(std::span<ExternalStream* const> streams,
+                                     std::span<std::byte> workspaces, uint64_t min_workspace_bytes,
                                      Status (ExternalStream::*operation)(std::span<std::byte>)) {
-  const size_t thread_count = std::min({workspaces_.size() / partition::kExternalWorkspaceBytes,
-                                        is_remote_ ? kStorageConcurrency : 1, streams.size()});
+  const size_t thread_count =
+      std::min({workspaces.size() / min_workspace_bytes,
+                is_remote_ ? partition::kExternalConcurrency : 1, streams.size()});
   return run_in_parallel(streams.size(), thread_count, [&](size_t index, size_t thread_index) {
     if (context_.get_stop_token().stop_requested()) {
       return absl::CancelledError("the reduce was aborted");
     }
-    const size_t size_bytes = workspaces_.size() / thread_count;
-    return (streams[index]->*operation)(workspaces_.subspan(thread_index * size_bytes, size_bytes));
+    const size_t size_bytes = workspaces.size() / thread_count;
+    return (streams[index]->*operation)(workspaces.subspan(thread_index * size_bytes, size_bytes));
   });
 }
 
-// Streams get memory in proportion to their sizes, so that they are exhausted at similar keys.
 Status ExternalWindow::open_streams() {
   // Block checksums do not cover the slice headers, which say where slices end.
   if (options_.format.is_text() && !std::ranges::all_of(fetched_slices_, sort::has_whole_rows)) {
     return make_error(StatusCode::kDataLoss, "a fetched slice ends within a row");
   }
-  workspaces_ = take_prefix(memory_, partition::get_external_workspace_bytes(memory_.size()));
   std::vector<ExternalStream*> streams;
   for (ExternalStream& stream : streams_) streams.push_back(&stream);
-  RS_RETURN_IF_ERROR(visit_streams(streams, &ExternalStream::locate_cuts));
-  uint64_t total_bytes = 1;
+  RS_RETURN_IF_ERROR(visit_streams(streams, memory_,
+                                   partition::get_search_workspace_bytes(max_row_bytes_),
+                                   &ExternalStream::locate_cuts));
+  workspaces_ = take_prefix(memory_, partition::get_external_workspace_bytes(memory_.size()));
   uint64_t required_bytes = 0;
-  for (const ExternalStream& stream : streams_) {
-    total_bytes += stream.get_size_bytes();
-    required_bytes += stream.get_min_buffer_bytes();
-  }
+  for (const ExternalStream& stream : streams_) required_bytes += stream.get_min_buffer_bytes();
   if (required_bytes > memory_.size()) {
     return attach_failure_cause(
         make_error(StatusCode::kResourceExhausted,
@@ -78,16 +87,55 @@ Status ExternalWindow::open_streams() {
                    required_bytes, memory_.size()),
         ErrorSource::kComputation);
   }
-  const uint64_t spare_bytes = memory_.size() - required_bytes;
-  const uint64_t max_bytes = (is_remote_ ? kMaxRemoteBufferBytes : kMaxLocalBufferBytes) *
-                             (options_.format.is_text() ? 2 : 1);
-  for (ExternalStream& stream : streams_) {
-    const auto share_bytes =
-        static_cast<uint64_t>(__uint128_t{spare_bytes} * stream.get_size_bytes() / total_bytes);
-    stream.set_buffer(
-        take_prefix(memory_, stream.get_min_buffer_bytes() + std::min(share_bytes, max_bytes)));
-  }
+  assign_memory(memory_.size() - required_bytes);
   return {};
+}
+
+// Each stream first gets an equal share, up to what it needs for prefetching. The rest is in
+// proportion to their sizes, so that they are exhausted at similar keys.
+void ExternalWindow::assign_memory(uint64_t spare_bytes) {
+  const uint64_t factor = options_.format.is_text() ? 2 : 1;  // Text is buffered again as rows.
+  const uint64_t min_prefetched_bytes =
+      factor * kMinPrefetchedBufferBytes + ExternalPrefetcher::kMinMemoryBytes;
+  uint64_t total_bytes = 1;
+  for (const ExternalStream& stream : streams_) total_bytes += stream.get_size_bytes();
+  const uint64_t equal_bytes = is_remote_ && streams_.size() * min_prefetched_bytes <= spare_bytes
+                                   ? min_prefetched_bytes
+                                   : 0;
+  spare_bytes -= streams_.size() * equal_bytes;
+  for (ExternalStream& stream : streams_) {
+    const uint64_t share_bytes =
+        equal_bytes +
+        static_cast<uint64_t>(__uint128_t{spare_bytes} * stream.get_size_bytes() / total_bytes);
+    uint64_t buffer_bytes = share_bytes;
+    if (!is_remote_) {
+      buffer_bytes = std::min(share_bytes, factor * kPreferredBufferBytes);
+    } else if (share_bytes >= min_prefetched_bytes) {
+      buffer_bytes = std::clamp(share_bytes / 8, factor * kMinPrefetchedBufferBytes,
+                                factor * kPreferredBufferBytes);
+      stream.add_to_prefetcher(
+          prefetcher_,
+          take_prefix(memory_, std::min(share_bytes - buffer_bytes, kMaxPrefetchBytes)));
+    }
+    stream.set_buffer(take_prefix(memory_, stream.get_min_buffer_bytes() + buffer_bytes));
+  }
+}
+
+// Prefetched streams only decode, on this thread.
+Status ExternalWindow::fill_streams() {
+  RS_RETURN_IF_ERROR(prefetcher_.start_loads());
+  std::vector<ExternalStream*> streams;
+  for (ExternalStream& stream : streams_) {
+    if (stream.needs_fill() && !stream.is_prefetched()) streams.push_back(&stream);
+  }
+  RS_RETURN_IF_ERROR(visit_streams(streams, workspaces_, partition::kExternalWorkspaceBytes,
+                                   &ExternalStream::fill_buffer));
+  for (ExternalStream& stream : streams_) {
+    if (stream.needs_fill() && stream.is_prefetched()) {
+      RS_RETURN_IF_ERROR(stream.fill_buffer(workspaces_));
+    }
+  }
+  return prefetcher_.start_loads();
 }
 
 std::string ExternalWindow::get_key(const std::byte* record) const {
@@ -118,11 +166,7 @@ Result<ExternalWindow::Step> ExternalWindow::read_step() {
   context_.set_activity(Activity::kInputRead);
   RS_RETURN_IF_ERROR(inject_fault("reduce.step"));
   if (workspaces_.empty()) RS_RETURN_IF_ERROR(open_streams());
-  std::vector<ExternalStream*> streams;
-  for (ExternalStream& stream : streams_) {
-    if (stream.needs_fill()) streams.push_back(&stream);
-  }
-  RS_RETURN_IF_ERROR(visit_streams(streams, &ExternalStream::fill_buffer));
+  RS_RETURN_IF_ERROR(fill_streams());
   context_.set_activity(Activity::kMerge);
   std::optional<sort::Cut> end;
   for (const ExternalStream& stream : streams_) {
@@ -130,6 +174,8 @@ Result<ExternalWindow::Step> ExternalWindow::read_step() {
     sort::Cut cut = {get_key(stream.get_last_record()), stream.get_run_id(), UINT64_MAX};
     if (!end || cut < *end) end = std::move(cut);
   }
+  // The caller may reuse the memory after the last step.
+  if (!end) prefetcher_.stop_loads();
   Step step = {.slices = fetched_slices_, .is_last = !end, .last_key = end ? end->key : ""};
   for (const ExternalStream& stream : streams_)
     step.slices[stream.get_run_id()] = stream.get_records();

@@ -41,7 +41,10 @@ class ExternalWindow {
 
  private:
   Status open_streams();
-  Status visit_streams(std::span<ExternalStream* const> streams,
+  void assign_memory(uint64_t spare_bytes);
+  Status fill_streams();
+  Status visit_streams(std::span<ExternalStream* const> streams, std::span<std::byte> workspaces,
+                       uint64_t min_workspace_bytes,
                        Status (ExternalStream::*operation)(std::span<std::byte>));
   std::string get_key(const std::byte* record) const;
   size_t measure_prefix(std::span<const std::byte> records, uint32_t run_id,
@@ -53,6 +56,8 @@ class ExternalWindow {
   std::span<std::byte> workspaces_;
   TaskContext& context_;
   std::vector<ExternalStream> streams_;
+  ExternalPrefetcher prefetcher_;  // Stops before the streams end.
+  uint64_t max_row_bytes_ = 0;
   bool is_remote_ = false;
 };
 

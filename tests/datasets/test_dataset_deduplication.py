@@ -27,7 +27,7 @@ def create_dataset(cluster, format_name, record_count=6000, note_bytes=60):
     return dataset, sample, parts["day-1/b"] + parts["day-1/late"] + parts["day-2/a"]
 
 
-# An export maps the outputs of large records, and otherwise only merges.
+# An export maps the outputs of large records that exceed a reducer's memory, and merges the others.
 @pytest.mark.parametrize("format_name, sizes", [("fixed", ()), ("csv", ()), ("csv", (20, 200_000))])
 def test_retracted_record_displaces_no_live_one(cluster, storage, format_name, sizes):
     dataset, sample, records = create_dataset(cluster, format_name, *sizes)

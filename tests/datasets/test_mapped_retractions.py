@@ -134,13 +134,15 @@ def test_dataset_refuses_range_files_with_retracted_records(cluster):
 @pytest.mark.parametrize("format_name,compression", [("csv", "none"), ("jsonl", "zstd")])
 def test_text_with_long_records(cluster, storage, format_name, compression):
     """The outputs of `d` and of `gh` are external runs, and the others are mapped."""
-    cluster.start(2, memory="128MiB")
+    cluster.start(2, memory="64MiB")
     dataset, rows = Dataset(cluster), {}
     arguments = [{KEY: KEYS[format_name]}.get(part, part) for part in
                  dataset.get_sync_arguments("--ranges", 2, "--compression", compression)]
     for names in ("abc", "d", "ef", "gh"):
         for name in names:
-            rows[name] = make_scans(random.Random(name), 8000, large_note_count=name in "bce")
+            rows[name] = make_scans(random.Random(name), 8000, large_note_count=name in "bceg")
+            if name in "bce":  # A reducer has no room for eight such records.
+                rows[name].append((name, 1, "x" * 3_000_000))
             storage.write_file(dataset.get_file_path(f"day/{name}.{format_name}"),
                                encode_rows(format_name, rows[name]))
         cluster.run_command(*arguments)

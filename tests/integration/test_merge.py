@@ -5,10 +5,10 @@ import random
 import numpy as np
 import pytest
 
-from support.checker import check_output, read_manifest
-from support.merges import create_merge, get_rebalancing, sort_parts
-from support.outputs import (convert_to_release_1_0, get_output_url, make_skewed_records,
-                             serialize_manifest)
+from support.checker import check_output
+from support.merges import (create_merge, get_rebalancing, make_decimal_records, remove_samples,
+                            sort_parts)
+from support.outputs import convert_to_release_1_0, get_output_url, make_skewed_records
 from support.records import make_random_records, make_records, write_records
 from support.text_outputs import (encode_row, encode_rows, get_order, make_scans, sort_scans)
 from support.text_records import EXTENSIONS, check_text_output
@@ -19,13 +19,6 @@ def make_parts(part_count, record_count):
     records = make_records(part_count * record_count)
     records[:, 36:] = 0
     return np.array_split(records, part_count)
-
-
-def remove_samples(job):
-    """Leaves the manifest as releases 1.1 to 1.3 wrote it."""
-    manifest = read_manifest(job)
-    assert [entry.pop("key_samples") for entry in manifest["ranges"]]
-    job.storage.write_file(f"{job.output}/_manifest.json", serialize_manifest(manifest))
 
 
 def run_without_maps(cluster, job):
@@ -55,6 +48,29 @@ def test_outputs_without_key_samples_are_searched(cluster, compression):
         remove_samples(night)
     job = create_merge(nights, "--ranges", 7)
     assert get_rebalancing(cluster, run_without_maps(cluster, job))["query_rounds"] > 0
+    check_output(job)
+
+
+@pytest.mark.parametrize("range_count", [4, 12])
+def test_ranges_of_whole_files_need_no_search(cluster, range_count):
+    cluster.start(2)
+    [night] = sort_parts(cluster, [make_decimal_records(90_000, seed=1)], "--ranges", 12)
+    remove_samples(night)
+    job = create_merge([night], "--ranges", range_count)
+    assert get_rebalancing(cluster, run_without_maps(cluster, job))["query_rounds"] == 0
+    assert len(check_output(job)["ranges"]) == range_count
+
+
+@pytest.mark.parametrize("key", ["0:20,20:8:int-be", "0:20:desc,20:8:int-be:desc"])
+@pytest.mark.parametrize("output_count, range_count", [(1, 8), (1, 11), (3, 11)])
+def test_hot_parcel_without_key_samples(cluster, key, output_count, range_count):
+    cluster.start(2)
+    nights = sort_parts(cluster, np.array_split(make_skewed_records(180_000), output_count),
+                        "--ranges", 8, key=key)
+    for night in nights:
+        remove_samples(night)
+    job = create_merge(nights, "--ranges", range_count, key=key)
+    run_without_maps(cluster, job)
     check_output(job)
 
 
@@ -171,7 +187,18 @@ def test_text_keys_that_agree_beyond_the_size_of_a_cut(cluster, unsorted_index):
     assert (get_rebalancing(cluster, status)["windows"] > 1) == (unsorted_index is not None)
 
 
-def test_text_output_with_long_rows_is_mapped(cluster):
+@pytest.mark.all_storages
+@pytest.mark.parametrize("compression, range_count", [("none", 2), ("zstd", 23)])
+def test_text_outputs_with_rows_of_several_blocks(cluster, compression, range_count):
+    cluster.start(2, memory="128MiB")
+    parts = [make_scans(random.Random(seed), 9000, large_note_count=6 * seed) for seed in range(3)]
+    parts[1] += [("!", 500, "first" * 200_000), ("é", None, "last" * 200_000)]
+    status = merge_scans(cluster, "csv", parts, "--ranges", range_count, compression=compression)
+    assert status["maps"]["total"] == 0
+
+
+def test_text_output_with_rows_beyond_the_memory_of_a_reducer_is_mapped(cluster):
     cluster.start(2, memory="64MiB")
-    parts = [make_scans(random.Random(seed), 9000, large_note_count=seed) for seed in range(2)]
+    parts = [make_scans(random.Random(seed), 9000) for seed in range(2)]
+    parts[1].append(("d1", 1, "x" * 3_000_000))
     assert merge_scans(cluster, "csv", parts, "--ranges", 2)["maps"]["total"] > 0

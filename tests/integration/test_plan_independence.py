@@ -77,7 +77,7 @@ def test_output_without_a_key_field_has_one_outcome_merged_or_mapped(cluster, st
     cluster.start(1, memory="64MiB")
     options = ("--key", "id,returned")
     map_counts = []
-    for size_bytes in (100, 200_000):  # A reducer merges no output with such a long record.
+    for size_bytes in (100, 3_000_000):  # A reducer has no room for eight such records.
         records = [json.dumps({"id": name, "note": "n" * size_bytes}).encode() + b"\n"
                    for name in "ab"]
         storage.write_file(f"input-{size_bytes}/a.jsonl",
@@ -88,7 +88,7 @@ def test_output_without_a_key_field_has_one_outcome_merged_or_mapped(cluster, st
         merge = run_submission(cluster, [f"first-{size_bytes}"], f"merge-{size_bytes}", options)
         assert first.records == merge.records == b"".join(records), merge.report["error"]
         map_counts.append(merge.report["maps"]["total"])
-    assert map_counts == [0, 1]
+    assert map_counts[0] == 0 < map_counts[1]
 
 
 @pytest.mark.parametrize("record, is_rejected", [

@@ -2,7 +2,25 @@
 
 import numpy as np
 
-from support.records import KEY, Job, create_job, sort_records
+from support.checker import read_manifest
+from support.outputs import serialize_manifest
+from support.records import KEY, Job, create_job, make_records, sort_records
+
+
+def make_decimal_records(record_count, seed):
+    """Returns compressible records whose parcel ids are evenly spaced decimal numbers."""
+    records = make_records(record_count, seed=seed)
+    records[:, :2] = list(b"1Z")
+    records[:, 2:20] = np.random.default_rng(seed).integers(48, 58, (record_count, 18))
+    records[:, 40:] = 0
+    return records
+
+
+def remove_samples(job):
+    """Leaves the manifest as releases 1.1 to 1.3 wrote it."""
+    manifest = read_manifest(job)
+    assert [entry.pop("key_samples") for entry in manifest["ranges"]]
+    job.storage.write_file(f"{job.output}/_manifest.json", serialize_manifest(manifest))
 
 
 def sort_parts(cluster, parts, *options, key=KEY, prefix="night"):
