@@ -92,3 +92,14 @@ calculation. They were not run on 128 VMs.
 Question for 32 VMs. On 128, the reduce phase moved 154 GB where its runs and output account for 135. Between network namespaces
 with busy cores, 11% of the shuffle's bytes were needless TCP retransmissions. Do the VMs' tunnels show those too, and does the job
 get faster without them? Only real hosts have those queues and round-trip times.
+
+Commit 28969790, 125 GB, no fault, two alternating unverified jobs for each kernel setting. Counters are those of one host.
+
+| Setting | Retransmitted segments | Reduce s | Sent in the reduce phase, GB for each host |
+|---|---|---|---|
+| BBR, with tail loss probes (the default) | 1,416, 1,490 | 16.5, 16.3 | 1.04, 1.03 |
+| BBR, without those probes | 44, 66 | 17.0, 16.4 | 1.09, 1.03 |
+| CUBIC | 1,446, 1,360 | 15.8, 16.1 | 1.04, 1.06 |
+
+The probes exist on the VMs, and nearly all are needless. But removing them changes neither the bytes nor the time measurably.
+The excess over 135 GB is still unexplained. The cluster cost 11 core-hours.
