@@ -45,21 +45,14 @@ def test_stream_advances_although_no_worker_lives_to_its_end(cluster, storage):
 
 @mark_known_bug(688)
 def test_failed_job_keeps_its_runs_while_another_needs_the_scratch(cluster, storage):
-    cluster.start(1, "--scratch-limit", "30MB", memory="32MiB")
+    [worker] = cluster.start(1, "--scratch-limit", "30MB", memory="32MiB",
+                             faults="output.create=enospc")
     failing_job, other_job = (
         create_job(storage, make_random_records(200_000, seed=seed), key=KEY,
                    directory=f"input-{seed}", output=f"output-{seed}") for seed in (1, 2))
-    cluster.workers[0].restart("output.create=enospc")
     failed_id = cluster.run_job(failing_job, expected_status=1)["job_id"]
-    cluster.workers[0].restart()
-    other_id = cluster.submit_job(other_job)
-
-    def has_ended_or_lacks_scratch():
-        status = cluster.get_status(other_id)
-        return (status["state"] not in ("queued", "running")
-                or "scratch" in (status["blocked_reason"] or ""))
-
-    wait_until(has_ended_or_lacks_scratch, "the other job ends or lacks scratch")
+    worker.restart()
+    cluster.run_job(other_job, expected_status=None)
     with expect_bug():
         assert cluster.list_events(failed_id, "runs_evicted") == []
 
