@@ -62,7 +62,10 @@ Status Acceptor::add_listener(const SocketAddress& address,
 bool Acceptor::handle_event(uint64_t token) {
   if (token < kFirstListenerToken) return false;
   if (token < kFirstHandshakeToken) {
-    accept_connection(token - kFirstListenerToken);
+    // The owner's other events take time, in which the waiting peers' timeouts would expire.
+    for (size_t count = 0; count < kMaxHandshakeCount; ++count) {
+      if (!try_accept_connection(token - kFirstListenerToken)) break;
+    }
   } else {
     advance_handshake(token);
   }
@@ -106,18 +109,22 @@ void Acceptor::drop_oldest_handshake(Handshakes& handshakes) {
   handshakes.erase(token);
 }
 
-void Acceptor::accept_connection(size_t listener_index) {
-  if (!has_capacity()) return set_listener_paused(listener_index, true);
+bool Acceptor::try_accept_connection(size_t listener_index) {
+  if (!has_capacity()) {
+    set_listener_paused(listener_index, true);
+    return false;
+  }
   const Listener& listener = listeners_[listener_index];
   FileDescriptor socket(
       ::accept4(listener.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   const uint64_t token = next_token_++;
   if (!socket.is_open() || !poller_.add_socket(socket.get(), token, EPOLLONESHOT)) {
-    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    if (errno == EAGAIN || errno == ECONNABORTED) return false;
     // After EMFILE the listener stays readable, so polling it would spin.
     log_failure("accept failed", make_socket_error(errno, "accept"));
     resume_time_ = Clock::now() + kAcceptRetryDelay;
-    return set_listener_paused(listener_index, true);
+    set_listener_paused(listener_index, true);
+    return false;
   }
   unknown_handshakes_[token] = {
       listener.unix_endpoint ? accept_unix_stream(std::move(socket), *listener.unix_endpoint)
@@ -127,6 +134,7 @@ void Acceptor::accept_connection(size_t listener_index) {
   if (unknown_handshakes_.size() > kMaxUnknownHandshakeCount) {
     drop_oldest_handshake(unknown_handshakes_);
   }
+  return true;
 }
 
 void Acceptor::advance_handshake(uint64_t token) {

@@ -63,7 +63,8 @@ class Acceptor {
   void set_listener_paused(size_t index, bool is_paused);
   bool has_capacity() const;
   void drop_oldest_handshake(Handshakes& handshakes);
-  void accept_connection(size_t listener_index);
+  // Returns false if no further connection can be accepted now.
+  bool try_accept_connection(size_t listener_index);
   void advance_handshake(uint64_t token);
   void log_failure(std::string_view event, const Status& status);
 

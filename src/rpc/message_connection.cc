@@ -90,13 +90,16 @@ class TlsMessageConnection final : public MessageConnection {
   Status final_error_ ABSL_GUARDED_BY(stream_mutex_);
 };
 
-Result<std::unique_ptr<net::Stream>> connect_and_authenticate(const net::SocketAddress& address,
-                                                              const net::TlsContext& context,
-                                                              net::PeerRole role,
-                                                              std::chrono::milliseconds timeout) {
+Result<std::unique_ptr<net::Stream>> connect_and_authenticate(
+    const net::SocketAddress& address, const net::TlsContext& context, net::PeerRole role,
+    std::chrono::milliseconds timeout, std::chrono::milliseconds extra_handshake_time) {
   RS_ASSIGN_OR_RETURN(std::unique_ptr<net::Stream> stream,
                       net::connect_tls_stream(address, context, {role}));
-  RS_RETURN_IF_ERROR(net::complete_handshake(*stream, timeout));
+  if (!net::wait_for_socket(stream->get_socket(), POLLOUT, Clock::now() + timeout)) {
+    return make_error(StatusCode::kUnavailable, "no connection within timeout_ms={}",
+                      timeout.count());
+  }
+  RS_RETURN_IF_ERROR(net::complete_handshake(*stream, timeout + extra_handshake_time));
   return stream;
 }
 
@@ -104,14 +107,15 @@ Result<std::unique_ptr<net::Stream>> connect_and_authenticate(const net::SocketA
 
 Result<std::unique_ptr<MessageConnection>> MessageConnection::connect(
     const net::Address& address, const net::ClusterSecret& secret, net::PeerRole role,
-    std::chrono::milliseconds timeout) {
+    std::chrono::milliseconds timeout, std::chrono::milliseconds extra_handshake_time) {
   RS_RETURN_IF_ERROR(secret.check_address(address));
   RS_ASSIGN_OR_RETURN(const std::vector<net::SocketAddress> candidates,
                       net::resolve_address(address));
   Status error;
   for (const net::SocketAddress& candidate : candidates) {
-    Result<std::unique_ptr<net::Stream>> stream = connect_and_authenticate(
-        candidate, secret.get_tls_context(), role, timeout / std::ssize(candidates));
+    Result<std::unique_ptr<net::Stream>> stream =
+        connect_and_authenticate(candidate, secret.get_tls_context(), role,
+                                 timeout / std::ssize(candidates), extra_handshake_time);
     if (stream.ok()) return std::make_unique<TlsMessageConnection>(secret, *std::move(stream));
     if (error.ok() || !absl::IsUnavailable(stream.status())) error = stream.status();
   }

@@ -19,10 +19,11 @@ class MessageConnection {
   //   kUnauthenticated  the server has a different secret
   //   kUnimplemented    the server has a different kProtocolVersion
   //   kInvalidArgument  ClusterSecret::check_address failed
-  static Result<std::unique_ptr<MessageConnection>> connect(const net::Address& address,
-                                                            const net::ClusterSecret& secret,
-                                                            net::PeerRole role,
-                                                            std::chrono::milliseconds timeout);
+  // Once the server's host has accepted the connection, the handshake gets `extra_handshake_time`
+  // beyond `timeout`.
+  static Result<std::unique_ptr<MessageConnection>> connect(
+      const net::Address& address, const net::ClusterSecret& secret, net::PeerRole role,
+      std::chrono::milliseconds timeout, std::chrono::milliseconds extra_handshake_time = {});
 
   virtual ~MessageConnection() = default;
 

@@ -26,6 +26,9 @@ constexpr milliseconds kMinRetryDelay(4);
 constexpr milliseconds kMaxRetryDelay(200);
 // As the silence timeout of a session. A successor waits no longer for this worker.
 constexpr milliseconds kWelcomeTimeout(4000);
+// All workers reach a successor at once. One that gave up would repeat its handshake, and first
+// wait for the lost leader. An address gets this time again only after it has responded.
+constexpr milliseconds kExtraHandshakeTime(2000);
 constexpr milliseconds kInitialHeartbeatInterval(250);  // Until the first Welcome.
 // Half the silence timeout, since the session reads no message during a query.
 constexpr milliseconds kLeaderQueryTimeout(2000);
@@ -84,17 +87,22 @@ class CoordinatorLink {
 
   Status run_sessions() {
     std::vector<Status> logged_errors(addresses_.size());
+    std::vector<bool> has_timed_out(addresses_.size());
     for (size_t index = 0; !stop_token_.stop_requested(); index = (index + 1) % addresses_.size()) {
       const net::Address& address = addresses_[index];
-      const auto connection =
-          rpc::MessageConnection::connect(address, secret_, net::PeerRole::kWorker,
-                                          get_connect_timeout(addresses_.size(), failure_count_));
+      const milliseconds timeout = get_connect_timeout(addresses_.size(), failure_count_);
+      const Clock::time_point start_time = Clock::now();
+      const auto connection = rpc::MessageConnection::connect(
+          address, secret_, net::PeerRole::kWorker, timeout,
+          has_timed_out[index] ? milliseconds() : kExtraHandshakeTime);
+      has_timed_out[index] = Clock::now() - start_time >= timeout;
       Status error = connection.status();
       if (connection.ok()) {
         RS_ASSIGN_OR_RETURN(proto::Hello hello,
                             handler_.create_hello((*connection)->get_local_address()));
         error = run_session(**connection, address, std::move(hello));
         if (error.ok() || stop_token_.stop_requested()) break;
+        has_timed_out[index] = absl::IsDeadlineExceeded(error);
       } else if (!absl::IsUnavailable(error) && !drain_report_deadline_) {
         return error;
       }

@@ -10,6 +10,9 @@ constexpr size_t kJoinBurstCount = 16;
 // With this many connected workers for each absent one, no other leader has the cluster, and a
 // wrong verdict repeats little work.
 constexpr size_t kMinConnectedPerAbsentWorker = 9;
+// The successor then has no backlog of handshakes, so a live worker is at most waiting for the lost
+// leader's address, for 1 s, and for its next round.
+constexpr Duration kLastArrivalTimeout{1250};
 
 }  // namespace
 
@@ -109,8 +112,12 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   departure_times_.erase(worker.get_id());
 
   if (awaited_ids_.erase(worker.get_id()) != 0) {
-    if (are_few_absent() && !has_interrupted_session_) await_deadline_ = context_.get_now();
-    extend_arrival_timeout();
+    if (are_few_absent() && !has_paused_) {
+      await_deadline_ = std::max(start_time_ + kPolicy.next_arrival_timeout,
+                                 context_.get_now() + kLastArrivalTimeout);
+    } else {
+      extend_arrival_timeout();
+    }
     const auto& known_workers = context_.get_state().known_workers();
     const auto known = known_workers.find(worker.get_id());
     if (known != known_workers.end() && known->second.address() != hello.address()) {
@@ -144,7 +151,7 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   departure_times_[worker.get_id()] = context_.get_now();
   if (is_reconnecting) {
     awaited_ids_.insert(worker.get_id());
-    has_interrupted_session_ = true;
+    has_paused_ = true;
     await_deadline_ = context_.get_now() + kPolicy.work_loss_timeout;
     return;
   }

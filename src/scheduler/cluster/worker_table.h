@@ -147,7 +147,7 @@ class WorkerTable {
   Instant last_ping_time_;
   Instant await_deadline_;
   Instant min_await_time_;
-  bool has_interrupted_session_ = false;  // Such a worker always gets work_loss_timeout.
+  bool has_paused_ = false;  // A worker that a pause has disconnected gets work_loss_timeout.
   Duration total_pause_duration_{};
   // A worker that did not arrive may have joined a successor. The append that logs its departure
   // then fails, so unless few are absent, no task is assigned until that record is durable.

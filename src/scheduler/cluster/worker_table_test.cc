@@ -59,6 +59,23 @@ TEST(WorkerTableTest, AwaitsTheLastTenthOfTheWorkersOnlyForTheArrivalTimeout) {
   }
 }
 
+TEST(WorkerTableTest, EachOfTheLastArrivalsExtendsTheWaitForAnotherRound) {
+  proto::PersistentState state;
+  for (int index = 0; index < 20; ++index) state.add_worker_ids(std::to_string(index));
+  Context context({}, state, 0);
+  WorkerTable workers(context);
+  for (int index = 1; index < 20; ++index) {
+    if (index == 19) context.set_time(2000);
+    proto::Hello hello;
+    hello.set_worker_id(std::to_string(index));
+    workers.connect_worker(index, hello);
+  }
+  context.set_time(3200);
+  EXPECT_EQ(workers.take_overdue_worker_ids().size(), 0);
+  context.set_time(3300);
+  EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"0"});
+}
+
 TEST(WorkerTableTest, JoinBurstEndsAfterAsLongAsItsLast16JoinsTook) {
   struct TestCase {
     std::string_view name;
