@@ -20,8 +20,12 @@ constexpr uint64_t get_cut_memory_bytes(uint64_t cut_count, uint32_t key_size) {
 }
 
 // Returns the limit on the hints of a plan with `slot_bytes`, and on the cuts of each query.
+constexpr uint64_t get_max_cut_bytes(uint64_t slot_bytes) {
+  return kCutAllowanceBytes + slot_bytes / 64;
+}
+
 constexpr uint64_t get_max_cut_count(uint64_t slot_bytes, uint32_t key_size) {
-  return (kCutAllowanceBytes + slot_bytes / 64) / get_cut_memory_bytes(1, key_size);
+  return get_max_cut_bytes(slot_bytes) / get_cut_memory_bytes(1, key_size);
 }
 
 }  // namespace rangesort::partition

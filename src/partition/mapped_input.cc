@@ -138,6 +138,7 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
         runs.first_source_indexes.push_back(external->sources.value().first_index());
       runs.unit_count += external->unit_count;
       runs.max_row_bytes = std::max(runs.max_row_bytes, external->max_row_bytes);
+      runs.max_key_bytes = std::max(runs.max_key_bytes, external->max_row_bytes);
       hash.add_values({external->name});
     }
   };
@@ -151,6 +152,8 @@ RankedRuns rank_runs(const proto::JobRecord& job) {
       if (is_compaction) runs.first_source_indexes.push_back(0);  // Its rows have the new indexes.
       runs.unit_count += job.request().has_text_format() ? run.row_bytes() : run.record_count();
       runs.max_row_bytes = std::max(runs.max_row_bytes, run.max_row_bytes());
+      runs.max_key_bytes = std::max<uint64_t>(
+          runs.max_key_bytes, run.max_key_bytes() > 0 ? run.max_key_bytes() : run.max_row_bytes());
       hash.add_values({run.name()});
     }
   }

@@ -28,7 +28,8 @@ struct RankedRuns {
   std::vector<ExternalRun> external_runs;  // They count in all other members too.
   uint64_t unit_count = 0;
   uint64_t max_row_bytes = 0;
-  uint64_t seal_hash = 0;  // Equal hashes give equal range files for equal ranges.
+  uint64_t max_key_bytes = 0;  // Of rows: no key is longer, once it is truncated for a cut.
+  uint64_t seal_hash = 0;      // Equal hashes give equal range files for equal ranges.
   // These two are as in RunRanks. The names determine them.
   std::vector<uint32_t> first_source_indexes;
   uint32_t source_count = 0;

@@ -10,6 +10,7 @@
 
 #include "base/sizes.h"
 #include "base/status.h"
+#include "partition/cut_memory.h"
 #include "partition/query_evaluator.h"
 #include "sort/cut_message.h"
 
@@ -461,10 +462,12 @@ void Rebalancer::start_sample_round() {
   std::vector<uint64_t> sample_counts;
   uint64_t min_total_count = 0;
   uint64_t total_count = 0;
+  uint64_t cut_bytes = 0;
   for (const Gap& gap : gaps_) {
+    cut_bytes += measure_cut(gap.lower->first) + measure_cut(gap.upper->first);
     const uint64_t size = gap.upper->second - gap.lower->second;
     if ((min_total_count += std::min(size, kMinSamplesPerGap)) > max_count ||
-        2 * (sample_counts.size() + 1) > parameters_.max_cuts_per_round) {
+        (cut_bytes > parameters_.max_cut_bytes_per_round && !sample_counts.empty())) {
       break;
     }
     const uint64_t tolerance = std::ranges::min(gap.targets, {}, &Target::tolerance).tolerance;
@@ -576,8 +579,11 @@ void Rebalancer::start_count_round(RoundKind kind) {
 }
 
 void Rebalancer::count_deferred_cuts() {
-  const auto first =
-      deferred_cuts_.end() - std::min(deferred_cuts_.size(), parameters_.max_cuts_per_round);
+  auto first = deferred_cuts_.end();
+  for (uint64_t cut_bytes = 0; first != deferred_cuts_.begin(); --first) {
+    cut_bytes += measure_cut(first[-1]);
+    if (cut_bytes > parameters_.max_cut_bytes_per_round && deferred_cuts_.end() - first >= 2) break;
+  }
   std::move(first, deferred_cuts_.end(), std::back_inserter(proposed_cuts_));
   deferred_cuts_.erase(first, deferred_cuts_.end());
   counts_.assign(proposed_cuts_.size() + 1, 0);
@@ -719,6 +725,11 @@ void Rebalancer::build_ranges() {
       window.set_unit_count((cut->second - lower->second) * record_stride_);
     }
   }
+}
+
+// Each cut counts with its own key, so that one long key does not limit the number of the others.
+uint64_t Rebalancer::measure_cut(const sort::Cut& cut) const {
+  return get_cut_memory_bytes(1, has_rows() ? cut.key.size() : parameters_.key_size);
 }
 
 bool Rebalancer::is_inner_cut(const sort::Cut& position) const {

@@ -59,7 +59,8 @@ class Rebalancer {
     uint32_t key_size;    // sort::kVariableKeySize for rows, which have no value_size.
     uint32_t value_size;  // Size of the first key field.
     uint64_t max_samples_per_round;
-    uint64_t max_cuts_per_round = UINT64_MAX;  // At least 2.
+    // As get_cut_memory_bytes counts them. A round may always have two cuts.
+    uint64_t max_cut_bytes_per_round = UINT64_MAX;
     uint64_t max_row_bytes = 0;  // Of the largest row. At most half of window_capacity.
     // Of rows whose keys have several fields. Otherwise a value is the truncated key.
     std::optional<sort::TypedKeyField> first_field;
@@ -152,6 +153,7 @@ class Rebalancer {
   std::optional<std::array<sort::Cut, 2>> find_indivisible_edges(const sort::Cut& position) const;
   void remove_empty_ranges();
   void build_ranges();
+  uint64_t measure_cut(const sort::Cut& cut) const;
   bool has_rows() const { return parameters_.key_size == sort::kVariableKeySize; }
   bool is_inner_cut(const sort::Cut& position) const;
   std::optional<size_t> measure_first_field(const sort::Cut& position) const;

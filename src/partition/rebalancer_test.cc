@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 
+#include "partition/cut_memory.h"
 #include "partition/test_partitioning.h"
 
 namespace rangesort::test_partitioning {
@@ -80,7 +81,8 @@ Outcome run_rebalancer(const ModelJob& job, std::vector<sort::Cut> hints,
     std::vector<sort::Cut> cuts;
     partition::CutDecoder(rebalancer.get_query().cuts(), parameters.key_size)
         .read_cuts(UINT64_MAX, cuts);
-    EXPECT_LE(cuts.size(), parameters.max_cuts_per_round);
+    EXPECT_LE(partition::get_cut_memory_bytes(cuts.size(), parameters.key_size),
+              parameters.max_cut_bytes_per_round);
     job.run_query_round(rebalancer, index_stride, random);
   }
   outcome.record_stride = rebalancer.get_record_stride();
@@ -217,7 +219,7 @@ TEST_P(RebalancerPropertyTest, FinishesWithFewCutsPerRound) {
   Random random(1);
   const ModelJob job = create_job(random, 30'000, 20, 30, {3, {16 * kMiB, 1}});
   partition::Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
-  parameters.max_cuts_per_round = 7;
+  parameters.max_cut_bytes_per_round = partition::get_cut_memory_bytes(7, parameters.key_size);
   check_job(job, parameters, 200, random);
   check_job(job, parameters, 200, random, /*index_stride=*/32);
 }

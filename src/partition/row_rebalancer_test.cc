@@ -4,6 +4,7 @@
 #include <set>
 
 #include "partition/cut_list.h"
+#include "partition/cut_memory.h"
 #include "partition/query_evaluator.h"
 #include "partition/test_row_ranges.h"
 
@@ -93,7 +94,8 @@ TEST(RowRebalancerTest, RangesAndWindowsKeepTheirBoundsInBytes) {
         make_row_parameters(runs, 1 + random() % std::min<size_t>(lines.size(), 30), 0);
     parameters.window_capacity =
         2 * parameters.max_row_bytes + parameters.record_count / choose_value(random, {1, 7, 60});
-    parameters.max_cuts_per_round = choose_value<uint64_t>(random, {16, UINT64_MAX});
+    parameters.max_cut_bytes_per_round =
+        choose_value<uint64_t>(random, {partition::get_cut_memory_bytes(16, 20), UINT64_MAX});
     std::set<sort::Cut> hints;
     for (auto count = choose_value(random, {0, 40}); count > 0; --count) {
       hints.insert({std::string(sort::truncate_key(lines[random() % lines.size()].get_key()))});

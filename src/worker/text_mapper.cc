@@ -85,6 +85,7 @@ class TextMapper final : public input::TextConsumer {
     run_.record_bytes += row.record.size();
     run_.row_bytes += row_bytes;
     run_.max_row_bytes = std::max(run_.max_row_bytes, row_bytes);
+    run_.max_key_bytes = std::max<uint64_t>(run_.max_key_bytes, row.key.size());
     return is_sorting_ ? check_sorter(sorter_->add_row(row)) : Status();
   }
 
@@ -130,6 +131,7 @@ class TextMapper final : public input::TextConsumer {
     uint64_t record_bytes = 0;
     uint64_t row_bytes = 0;
     uint64_t max_row_bytes = 0;
+    uint64_t max_key_bytes = 0;
     uint64_t reported_bytes = 0;  // Of row_bytes.
     uint32_t source_offset = 0;   // Of the last row; see worker/source_offsets.h.
   };
@@ -194,6 +196,7 @@ class TextMapper final : public input::TextConsumer {
     run.set_size_bytes(totals.record_bytes);
     run.set_row_bytes(totals.row_bytes);
     run.set_max_row_bytes(totals.max_row_bytes);
+    run.set_max_key_bytes(std::min<uint64_t>(totals.max_key_bytes, sort::kMaxCutKeySize));
     return writer_.finish_run(std::move(sorter_), run, is_last);
   }
 

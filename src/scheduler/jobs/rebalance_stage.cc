@@ -39,20 +39,21 @@ uint64_t compute_sample_bytes(const RunTable& runs, uint32_t run_count) {
 // With the hints, this is all that rebalancing takes from the job.
 partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
                                                     const RunTable& runs, const proto::Plan& plan,
-                                                    uint64_t record_count, uint32_t run_count) {
+                                                    const partition::RankedRuns& ranked_runs) {
+  const uint32_t run_count = ranked_runs.names.size();
   const uint64_t sample_bytes = compute_sample_bytes(runs, run_count);
   const sort::RecordFormat& format = job.format;
-  const uint64_t key_size = format.has_rows()
-                                ? std::min<uint64_t>(plan.max_row_bytes(), sort::kMaxCutKeySize)
-                                : format.get_key_size();
-  return {.record_count = record_count,
+  const uint64_t key_size =
+      format.has_rows() ? std::min<uint64_t>(ranked_runs.max_key_bytes, sort::kMaxCutKeySize)
+                        : format.get_key_size();
+  return {.record_count = ranked_runs.unit_count,
           .range_count = plan.range_count(),
           .window_capacity = plan.window_capacity(),
           .run_count = run_count,
           .key_size = format.get_key_size(),
           .value_size = format.has_rows() ? 0 : format.get_layout().get_first_field_size(),
           .max_samples_per_round = sample_bytes / (key_size + kCutOverheadBytes),
-          .max_cuts_per_round = partition::get_max_cut_count(plan.slot_bytes(), key_size),
+          .max_cut_bytes_per_round = partition::get_max_cut_bytes(plan.slot_bytes()),
           .max_row_bytes = plan.max_row_bytes(),
           .first_field = job.first_field,
           .groups = job.duplicate_rule ? std::optional(job.duplicate_rule->groups) : std::nullopt};
@@ -64,8 +65,7 @@ RebalanceStage::RebalanceStage(ExecutionContext& job, MapStage& maps, const prot
                                const partition::RankedRuns& runs)
     : job_(job),
       maps_(maps),
-      parameters_(
-          create_parameters(job, maps.get_runs(), plan, runs.unit_count, runs.names.size())),
+      parameters_(create_parameters(job, maps.get_runs(), plan, runs)),
       external_runs_(runs.external_runs),
       external_cuts_(external_runs_.empty()
                          ? partition::ExternalCuts()
