@@ -82,7 +82,7 @@ void JobExecution::advance_mapping() {
   // A successor without the plan could not use the runs. The wait also lets the deletions of the
   // previous execution precede the inventories.
   if (!maps_ && job_.context.is_durable(plan_sequence_)) {
-    maps_.emplace(job_, std::exchange(inherited_failures_, {}));
+    maps_.emplace(job_, std::exchange(inherited_failures_, {}), has_sampled_);
     if (inherited_progress_time_) maps_->get_tasks().set_progress_time(*inherited_progress_time_);
     for (Attempt* attempt : job_.cluster.attempts.take_attempts(inherited_group_id_)) {
       if (!try_adopt_attempt(*attempt)) job_.cluster.attempts.abort_attempt(*attempt);
@@ -98,6 +98,7 @@ void JobExecution::advance_sampling() {
   sampling_->advance();
   if (!job_.job.has_partitioning()) return;
   sampling_.reset();
+  has_sampled_ = true;
   if (maps_) maps_->send_cuts();
 }
 
@@ -168,8 +169,9 @@ void JobExecution::advance_sealing() {
 void JobExecution::assign_tasks() {
   if (maps_->is_awaiting_runs()) return;
   if (!sampling_ || sampling_->allows_maps()) maps_->assign_tasks();
+  // The network is idle while the seal waits for its listing and for the log.
+  if (maps_->get_runs().has_ranks() && !rebalancing_) maps_->get_runs().send_locations();
   if (!reduces_) return;
-  maps_->get_runs().send_locations();
   reduces_->get_tasks().assign_tasks();
   commit_.verify_early(reduces_->find_last_reducing_hosts());
 }

@@ -112,8 +112,9 @@ class JobExecution {
   MapStage::FailuresByTaskHash inherited_failures_;
   const std::optional<Instant> inherited_progress_time_;
   const GroupId inherited_group_id_;  // Has the running maps until maps_ exists.
-  uint64_t plan_sequence_ = 0;        // Maps wait for this record.
-  uint64_t seal_sequence_ = 0;        // Reduces wait for this record.
+  bool has_sampled_ = false;
+  uint64_t plan_sequence_ = 0;  // Maps wait for this record.
+  uint64_t seal_sequence_ = 0;  // Reduces wait for this record.
 };
 
 }  // namespace rangesort::scheduler

@@ -29,18 +29,20 @@ bool has_late_probe(const Context& context, const Worker& worker) {
 
 }  // namespace
 
-MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures)
+MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures,
+                   bool has_new_cuts)
     : job_(job),
       runs_(job.context, job.cluster),
       catalog_(job, runs_),
       tasks_(job.context, job.cluster, catalog_.get_split_count(), create_policy()),
       recovery_(job, runs_, catalog_, storage_, spreader_, tasks_),
       task_states_(catalog_.get_split_count()),
-      context_message_(create_context_message(job.job, /*requests_inventory=*/true)) {
+      cuts_(job, has_new_cuts) {
   if (proto::is_sealed(job.job)) runs_.set_ranks(partition::rank_runs(job.job));
   for (const Worker& worker : job.cluster.workers.get_workers()) {
     if (worker.is_connected()) handle_worker_joined(job.cluster.workers.get_worker(worker.index));
   }
+  cuts_.start_distribution();
   for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
     const uint64_t task_hash = compute_task_hash(index);
     indexes_by_task_hash_[task_hash] = index;
@@ -70,6 +72,7 @@ TaskSet::Policy MapStage::create_policy() {
             const uint32_t index = attempt.identity.index();
             const bool is_rerun = job_.job.mapped_splits().contains(get_entry(index).split.id());
             job_.statistics.record_start(attempt, is_rerun, is_backup);
+            cuts_.handle_map_start(attempt.worker_index);
             if (is_rerun || is_backup) attempt.repeated_bytes = get_task_bytes(index);
             if (is_long_stream(index)) attempt.spare_bytes = attempt.memory.memory_bytes;
             if (insufficient_free_bytes_.contains(attempt.worker_index)) {
@@ -90,14 +93,6 @@ TaskSet::Policy MapStage::create_policy() {
                 catalog_.get_entry(catalog_.get_split_count() / 2).size_bytes;
             return std::max(1.0, 1.0 * get_task_bytes(index) / std::max<uint64_t>(median_bytes, 1));
           }};
-}
-
-void MapStage::send_cuts() {
-  context_message_ = create_context_message(job_.job, /*requests_inventory=*/true);
-  const auto message = create_context_message(job_.job, /*requests_inventory=*/false);
-  for (const Worker& worker : job_.cluster.workers.get_workers()) {
-    if (worker.is_connected()) job_.context.add_effect(SendMessage{worker.session_id, message});
-  }
 }
 
 uint32_t MapStage::get_split_index(uint32_t task_index) const {
@@ -255,6 +250,7 @@ void MapStage::update_compression() {
 }
 
 void MapStage::handle_tick() {
+  cuts_.send_pending_cuts();
   // A slow holder may have become slower since it was first found slow.
   std::set<uint32_t> indexes;
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
@@ -307,7 +303,7 @@ void MapStage::clear_shortage() {
 }
 
 void MapStage::handle_worker_joined(Worker& worker) {
-  job_.context.add_effect(SendMessage{worker.session_id, context_message_});
+  cuts_.handle_worker_joined(worker);
   runs_.subscribe_worker(worker.index);
   if (!worker.draining) storage_.handle_worker_changed(worker);
   if (!worker.run_set_ids.insert(job_.job.run_set_id()).second) {

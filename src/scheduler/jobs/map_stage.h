@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "scheduler/jobs/cut_distribution.h"
 #include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/read_timeout_monitor.h"
 #include "scheduler/jobs/run_catalog.h"
@@ -28,7 +29,9 @@ class MapStage final : public Stage {
   using InputFailures = std::map<uint32_t, proto::TaskFailure>;
   using FailuresByTaskHash = std::map<uint64_t, proto::TaskFailure>;
 
-  MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures);
+  // For `has_new_cuts`, see CutDistribution.
+  MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures,
+           bool has_new_cuts = false);
 
   TaskSet& get_tasks() { return tasks_; }
   TaskSet* find_tasks() override { return &tasks_; }
@@ -58,7 +61,7 @@ class MapStage final : public Stage {
   void fail_file(uint32_t file_index, const proto::TaskFailure& failure);
 
   // Call once the job has its cuts, for which maps wait before their first write.
-  void send_cuts();
+  void send_cuts() { cuts_.start_distribution(); }
   void handle_worker_joined(Worker& worker);
   // Call when the worker's health changes or it starts draining.
   void handle_worker_changed(const Worker& worker);
@@ -138,7 +141,7 @@ class MapStage final : public Stage {
   TaskSet tasks_;
   RunRecovery recovery_;
   std::vector<Task> task_states_;  // By split.
-  std::shared_ptr<const proto::CoordinatorMessage> context_message_;
+  CutDistribution cuts_;
   absl::flat_hash_map<uint64_t, uint32_t> indexes_by_task_hash_;
   InputFailures input_failures_;
   std::set<uint32_t> delayed_indexes_;

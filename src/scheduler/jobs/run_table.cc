@@ -14,6 +14,7 @@ void RunTable::add_copy(RunName name, WorkerIndex holder) {
   if (!runs_by_holder_[holder].insert(name).second) return;
   holders_[name].insert(holders_[name].begin(), holder);
   mark_changed(name);
+  if (subscribers_without_ranks_.erase(holder) > 0) send_ranks(holder);
 }
 
 bool RunTable::remove_copy(RunName name, WorkerIndex holder) {
@@ -28,6 +29,7 @@ void RunTable::remove_worker(WorkerIndex holder) {
   while (!names.empty()) remove_copy(*names.begin(), holder);
   subscribers_.erase(holder);
   new_subscribers_.erase(holder);
+  subscribers_without_ranks_.erase(holder);
 }
 
 void RunTable::handle_holder_changed(WorkerIndex holder) {
@@ -72,7 +74,14 @@ void RunTable::set_ranks(const partition::RankedRuns& runs) {
   for (uint32_t run_id = 0; run_id < runs.names.size(); ++run_id) {
     run_ids_[runs.names[run_id]] = run_id;
   }
-  for (const WorkerIndex index : new_subscribers_) send_ranks(index);
+  for (const WorkerIndex index : new_subscribers_) {
+    // Any worker may search the external runs.
+    if (get_runs_on(index).empty() && runs.external_runs.empty()) {
+      subscribers_without_ranks_.insert(index);
+    } else {
+      send_ranks(index);
+    }
+  }
 }
 
 void RunTable::subscribe_worker(WorkerIndex index) {
@@ -85,6 +94,7 @@ void RunTable::send_ranks(WorkerIndex index) {
 }
 
 void RunTable::send_locations() {
+  for (const WorkerIndex index : std::exchange(subscribers_without_ranks_, {})) send_ranks(index);
   if (!unsent_run_ids_.empty() && context_.get_now() >= next_update_time_) {
     send_update(std::exchange(unsent_run_ids_, {}), subscribers_);
     const std::chrono::duration<double> delay(static_cast<double>(subscribers_.size()) /

@@ -41,15 +41,16 @@ class RunTable {
   // Returns the runs that were marked, or whose copies or holders changed, since the last call.
   std::set<RunName> take_changed_runs() { return std::exchange(changed_runs_, {}); }
 
-  // Gives each run its id, and tells all workers. Call it once.
+  // Gives each run its id. Call it once.
   void set_ranks(const partition::RankedRuns& runs);
   bool has_ranks() const { return ranks_message_ != nullptr; }
   RunName get_name(uint32_t run_id) const {
     return ranks_message_->run_ranks().run_names(static_cast<int>(run_id));
   }
 
-  // A subscriber gets the ranks as soon as there are any, all locations from the next
-  // send_locations, and changes from later calls.
+  // A subscriber gets the ranks, all locations from the next send_locations, and changes from later
+  // calls. One that precedes set_ranks and holds no run gets the ranks only with the locations: all
+  // workers' copies would delay the queries.
   void subscribe_worker(WorkerIndex index);
   // Requires: has_ranks().
   void send_locations();
@@ -70,6 +71,7 @@ class RunTable {
   std::set<uint32_t> unsent_run_ids_;
   std::set<WorkerIndex> subscribers_;
   std::set<WorkerIndex> new_subscribers_;
+  std::set<WorkerIndex> subscribers_without_ranks_;
   Instant next_update_time_;
 };
 
