@@ -48,6 +48,8 @@ using scheduler::OutputResult;
 // kCheck returns, so that the job can report it, be cancelled or be suspended. The next one waits
 // again.
 constexpr std::chrono::seconds kListingWait{10};
+// With more input files, two passes over them at once would raise the peak of memory.
+constexpr size_t kMaxConcurrentPassFileCount = 100'000;
 // The number of keys that a store lists in one reply.
 constexpr size_t kListingPageSize = 1000;
 
@@ -129,12 +131,18 @@ OutputResult list_input(const proto::JobRecord& job) {
     RS_RETURN_IF_ERROR(input::estimate_sizes(job.request(), listing.files));
     return listing;
   };
-  Result<std::vector<std::string>> duplicate_urls = find_duplicate_urls(job);
-  release_free_memory();
-  // It samples the unread ranges. The scheduler repeats a listing after an outage.
-  if (absl::IsUnavailable(duplicate_urls.status())) return {.status = duplicate_urls.status()};
-  Result<input::InputListing> listing = inspect_input();
-  if (!listing.ok()) return {.status = listing.status()};
+  Result<std::vector<std::string>> duplicate_urls;
+  Result<input::InputListing> listing;
+  const size_t thread_count =
+      job.packed_inputs().file_count() > kMaxConcurrentPassFileCount ? 1 : 2;
+  const Status status = run_in_parallel(2, thread_count, [&](size_t index, size_t) {
+    if (index == 1) return (listing = inspect_input()).status();
+    duplicate_urls = find_duplicate_urls(job);
+    release_free_memory();
+    // It samples the unread ranges. The scheduler repeats a listing after an outage.
+    return keep_outage(duplicate_urls.status());
+  });
+  if (!status.ok()) return {.status = status};
   return {.listing = *std::move(listing), .duplicate_urls = std::move(duplicate_urls)};
 }
 
