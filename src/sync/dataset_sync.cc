@@ -5,6 +5,7 @@
 #include "base/refusal_reason.h"
 #include "base/shell_quoting.h"
 #include "base/sizes.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "console/console.h"
 #include "console/progress_display.h"
@@ -19,6 +20,7 @@
 #include "storage/url.h"
 #include "sync/compaction.h"
 #include "sync/declarations.h"
+#include "sync/early_plans.h"
 #include "sync/input_roots.h"
 #include "sync/input_templates.h"
 #include "sync/output_checks.h"
@@ -90,9 +92,21 @@ class DatasetSync {
       result_.partitions[index].is_requested =
           targets_[index].is_primary || (targets_[index].is_named && !options_.night);
     }
+    if (log_ && is_s3_url(options_.root_url)) {
+      early_check_.emplace(*log_, make_check_options(), stop_.get_token());
+    }
     // The second pass ends the entries that a later partition's commit has resolved.
     if (sync_targets(/*is_second_pass=*/false) && !options_.is_dry_run) {
       sync_targets(/*is_second_pass=*/true);
+    }
+    const bool has_jobs = std::ranges::any_of(
+        result_.partitions,
+        [](const PartitionResult& partition) { return !partition.jobs.empty(); });
+    const uint64_t synced_version = get_snapshot().version();
+    std::jthread lease_deletion;
+    if (has_jobs && is_s3_url(options_.root_url)) {
+      lease_deletion = start_thread(
+          [log = *log_]() mutable { dataset::delete_ended_leases(log).IgnoreError(); });
     }
     RS_RETURN_IF_ERROR(report_gaps(start_version));
     RS_RETURN_IF_ERROR(check_live_outputs());
@@ -103,10 +117,9 @@ class DatasetSync {
     for (size_t index = 0; index < targets_.size(); ++index) {
       check_result(targets_[index], result_.partitions[index]);
     }
-    const bool has_jobs = std::ranges::any_of(
-        result_.partitions,
-        [](const PartitionResult& partition) { return !partition.jobs.empty(); });
-    if (has_jobs) dataset::delete_ended_leases(*log_).IgnoreError();
+    if (has_jobs && (!lease_deletion.joinable() || get_snapshot().version() != synced_version)) {
+      dataset::delete_ended_leases(*log_).IgnoreError();
+    }
     return std::move(result_);
   }
 
@@ -361,8 +374,22 @@ class DatasetSync {
     }
   }
 
+  // The listing of an absent mount must not outlast the absence.
+  Result<PartitionPlan> make_early_plan(const PartitionTarget& target) const {
+    const auto has_mounts = [&] { return check_target_mounts(target, get_snapshot()).ok(); };
+    if (!options_.delayed_attempts.contains(target.name) && has_mounts()) {
+      Result<PartitionPlan> plan = make_first_plan(*log_, cluster_, target, stop_.get_token());
+      if (has_mounts()) return plan;
+    }
+    return absl::CancelledError("the partition is planned in its turn");
+  }
+
   // Returns false if it has stopped early.
   bool sync_targets(bool is_second_pass) {
+    std::optional<EarlyPlans> early_plans;
+    if (!is_second_pass && !options_.is_dry_run) {
+      early_plans.emplace(*log_, targets_, std::bind_front(&DatasetSync::make_early_plan, this));
+    }
     for (size_t index = 0; index < targets_.size(); ++index) {
       const PartitionTarget& target = targets_[index];
       PartitionResult& result = result_.partitions[index];
@@ -379,7 +406,8 @@ class DatasetSync {
         result.status = plan.ok() ? plan->refusal : plan.status();
         if (plan.ok()) result.add_plan(*plan);
       } else if (result.status.ok()) {
-        sync_partition(*log_, cluster_, target, stop_.get_token(), result);
+        sync_partition(*log_, cluster_, target, stop_.get_token(), result,
+                       early_plans ? early_plans->take_plan(index) : std::nullopt);
       }
       if (result.has_unknown_job) {
         if (!is_second_pass) skip_later_targets(index);
@@ -419,9 +447,7 @@ class DatasetSync {
                               &proto::PendingFile::reason) > 0;
   }
 
-  Status check_live_outputs() {
-    if (!log_ || std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
-      return {};
+  OutputCheckOptions make_check_options() const {
     const bool reads_records = !options_.is_dry_run && !options_.is_quick_round;
     OutputCheckOptions options{.verified_bytes = reads_records ? verified_bytes_ : 0,
                                .records_damage = !options_.is_dry_run};
@@ -435,7 +461,16 @@ class DatasetSync {
     if (options_.night && night != targets_.end() && reads_records && !options_.verified_bytes) {
       options.fully_read_paths = list_recent_outputs(get_snapshot(), night->name);
     }
-    RS_ASSIGN_OR_RETURN(auto errors, check_outputs(*log_, options, stop_.get_token()));
+    return options;
+  }
+
+  Status check_live_outputs() {
+    if (!log_ || std::ranges::any_of(result_.partitions, &PartitionResult::has_unknown_job))
+      return {};
+    std::vector<CheckedOutput> early_outputs;
+    if (early_check_) early_outputs = std::move(*early_check_).wait_for_outputs();
+    RS_ASSIGN_OR_RETURN(
+        auto errors, check_outputs(*log_, make_check_options(), stop_.get_token(), early_outputs));
     for (PartitionResult& result : result_.partitions) result.status.Update(errors[result.name]);
     return {};
   }
@@ -498,6 +533,7 @@ class DatasetSync {
   std::optional<std::vector<std::string>> current_templates_;
   uint64_t verified_bytes_ = 0;
   SyncResult result_;
+  std::optional<EarlyOutputCheck> early_check_;
 };
 
 }  // namespace

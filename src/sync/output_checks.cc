@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "base/random_number.h"
+#include "base/threads.h"
 #include "dataset/partition_order.h"
 #include "dataset/pending_changes.h"
 #include "dataset/snapshot.h"
@@ -22,15 +23,9 @@ using proto::PendingFile;
 constexpr uint64_t kSliceBytes = 16 * kMiB;
 // Each output holds its manifest in memory, and may make kStorageConcurrency requests.
 constexpr size_t kOutputConcurrency = 4;
+// About 1 TB, whose manifest has a few MB.
+constexpr uint64_t kMaxSmallOutputRecordCount = 10'000'000'000;
 constexpr size_t kRecentNightCount = 3;
-
-struct CheckedOutput {
-  std::string partition_name;
-  proto::DatasetOutput entry;
-  std::optional<uint64_t> damaged_slice_index;
-  uint64_t size_bytes = 0;  // Of its records. 0 unless they may be verified.
-  Status status;
-};
 
 // An output that cannot be read is damaged, unless the cause is temporary, or is this process's.
 bool is_damage(const Status& status) {
@@ -118,6 +113,7 @@ Status check_metadata(const std::string& root_url, const OutputCheckOptions& opt
   if (options.verified_job_ids.contains(output.entry.job_id())) return {};
   const uint64_t size_bytes = files.get_unit_start(manifest.ranges.size()) * manifest.record_size;
   if (options.fully_read_paths.contains(output.entry.path())) {
+    output.is_fully_read = true;
     return verify_bytes(files, 0, size_bytes, stop_token, output);
   }
   output.size_bytes = size_bytes;
@@ -159,9 +155,9 @@ std::vector<CheckedOutput> list_outputs(const proto::DatasetSnapshot& snapshot,
     for (const proto::DatasetOutput& entry : partition.outputs()) {
       CheckedOutput& output = outputs.emplace_back(CheckedOutput{partition.name(), entry});
       for (const PendingFile& pending : partition.pending_files()) {
-        if (pending.has_slice_index() && pending.file().url() == entry.path()) {
-          output.damaged_slice_index = pending.slice_index();
-        }
+        if (pending.file().url() != entry.path()) continue;
+        output.has_damage_entry |= pending.reason() == PendingFile::DAMAGED;
+        if (pending.has_slice_index()) output.damaged_slice_index = pending.slice_index();
       }
     }
   }
@@ -201,21 +197,82 @@ dataset::Changes describe_damage(const proto::DatasetSnapshot& head,
   return changes;
 }
 
+void check_each_output(const std::string& root_url, const OutputCheckOptions& options,
+                       const std::stop_token& stop_token, std::span<CheckedOutput> outputs) {
+  uint64_t max_record_count = 0;
+  for (const CheckedOutput& output : outputs) {
+    max_record_count = std::max(max_record_count, output.entry.totals().record_count());
+  }
+  const bool reads_only_small_manifests = is_s3_url(root_url) && options.fully_read_paths.empty() &&
+                                          !options.is_suspect_range &&
+                                          max_record_count <= kMaxSmallOutputRecordCount;
+  run_in_parallel(outputs.size(),
+                  reads_only_small_manifests ? kStorageConcurrency : kOutputConcurrency,
+                  [&](size_t index, size_t) {
+                    CheckedOutput& output = outputs[index];
+                    output.status = stop_token.stop_requested()
+                                        ? absl::UnavailableError("the command was interrupted")
+                                        : check_metadata(root_url, options, stop_token, output);
+                    return Status();
+                  })
+      .IgnoreError();
+}
+
+// Returns null if the early check has met an outage, or has not read all that `options` demand.
+// Only a new check ends an entry of damage, which another writer may have added since.
+const CheckedOutput* find_early_result(std::span<const CheckedOutput> early_outputs,
+                                       const OutputCheckOptions& options,
+                                       const CheckedOutput& output) {
+  const auto early = std::ranges::find_if(early_outputs, [&](const CheckedOutput& other) {
+    return other.entry.path() == output.entry.path() &&
+           other.entry.commit_version() == output.entry.commit_version();
+  });
+  if (early == early_outputs.end()) return nullptr;
+  const bool lacks_read =
+      options.fully_read_paths.contains(output.entry.path()) && !early->is_fully_read;
+  return is_damage(early->status) || (early->status.ok() && !lacks_read && !output.has_damage_entry)
+             ? &*early
+             : nullptr;
+}
+
 }  // namespace
+
+EarlyOutputCheck::EarlyOutputCheck(const dataset::Log& log, OutputCheckOptions options,
+                                   const std::stop_token& stop_token)
+    : outputs_(list_outputs(log.get_snapshot(), options.partition_names)) {
+  if (outputs_.empty()) return;
+  thread_ = start_thread([this, root_url = log.get_root_url(), options = std::move(options),
+                          stop_token](const std::stop_token& own_token) {
+    std::stop_source stop;
+    const auto request_stop = [&] { stop.request_stop(); };
+    const std::stop_callback own_callback(own_token, request_stop);
+    const std::stop_callback command_callback(stop_token, request_stop);
+    check_each_output(root_url, options, stop.get_token(), outputs_);
+    verify_random_share(root_url, options.verified_bytes, stop.get_token(), outputs_);
+  });
+}
+
+std::vector<CheckedOutput> EarlyOutputCheck::wait_for_outputs() && {
+  if (thread_.joinable()) thread_.join();
+  return std::move(outputs_);
+}
 
 Result<std::map<std::string, Status>> check_outputs(dataset::Log& log,
                                                     const OutputCheckOptions& options,
-                                                    const std::stop_token& stop_token) {
+                                                    const std::stop_token& stop_token,
+                                                    std::span<const CheckedOutput> early_outputs) {
   const std::string& root_url = log.get_root_url();
-  std::vector<CheckedOutput> outputs = list_outputs(log.get_snapshot(), options.partition_names);
-  RS_RETURN_IF_ERROR(run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) {
-    CheckedOutput& output = outputs[index];
-    output.status = stop_token.stop_requested()
-                        ? absl::UnavailableError("the command was interrupted")
-                        : check_metadata(root_url, options, stop_token, output);
-    return Status();
-  }));
-  verify_random_share(root_url, options.verified_bytes, stop_token, outputs);
+  std::vector<CheckedOutput> outputs;
+  std::vector<CheckedOutput> checked_outputs;
+  for (CheckedOutput& output : list_outputs(log.get_snapshot(), options.partition_names)) {
+    const CheckedOutput* const early = find_early_result(early_outputs, options, output);
+    (early != nullptr ? checked_outputs : outputs).push_back(early != nullptr ? *early : output);
+  }
+  check_each_output(root_url, options, stop_token, outputs);
+  if (checked_outputs.empty()) {
+    verify_random_share(root_url, options.verified_bytes, stop_token, outputs);
+  }
+  outputs.insert(outputs.begin(), checked_outputs.begin(), checked_outputs.end());
   const bool has_damage = std::ranges::any_of(outputs, is_damage, &CheckedOutput::status);
   if (has_damage) RS_RETURN_IF_ERROR(log.refresh());
   if (options.records_damage && !describe_damage(log.get_snapshot(), outputs).empty()) {

@@ -68,6 +68,9 @@ class PartitionPlanner {
     plan_.listing_hash = hash_listing(listing_);
     plan_.files_hash = listing_.files_hash;
     if (target_.is_only_listed) return std::move(plan_);
+    if (target_.stops_at_late_files && !is_first_ && !listing_.input.files.empty()) {
+      return absl::CancelledError("the partition has late files");
+    }
     if (target_.is_preparation) {
       plan_.unsorted_file_count =
           is_first_ && !target_.precedes_start ? listing_.input.files.size() : 0;

@@ -6,6 +6,7 @@
 #include "base/fault_injection.h"
 #include "base/random_id.h"
 #include "base/refusal_reason.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "console/console.h"
 #include "dataset/claim_builder.h"
@@ -108,13 +109,18 @@ PartitionTarget make_current_target(const dataset::PartitionView& view, Partitio
   return target;
 }
 
+bool submits_refused_input(const PartitionTarget& target, const JobCluster& cluster) {
+  return target.is_primary && !cluster.is_local();
+}
+
 class PartitionSync {
  public:
   PartitionSync(dataset::Log& log, JobCluster& cluster, const PartitionTarget& target,
                 const std::stop_token& stop_token, PartitionResult& result)
       : log_(log), cluster_(cluster), target_(target), stop_token_(stop_token), result_(result) {}
 
-  Status run_steps() {
+  Status run_steps(std::optional<Result<PartitionPlan>> first_plan) {
+    first_plan_ = std::move(first_plan);
     for (int step_count = 0; step_count < kMaxStepCount; ++step_count) {
       RS_ASSIGN_OR_RETURN(const bool is_done, take_step());
       if (is_done) return {};
@@ -144,6 +150,7 @@ class PartitionSync {
   }
 
   Result<PartitionPlan> make_plan(const PartitionTarget& target) {
+    if (first_plan_) return *std::exchange(first_plan_, std::nullopt);
     Result<PartitionPlan> plan =
         plan_target(log_.get_root_url(), log_.get_snapshot(), target, cache_, stop_token_);
     // That code would say that the command was refused before any work.
@@ -163,7 +170,7 @@ class PartitionSync {
     if (open && target_.is_watched && may_await_submission(*open)) return true;
     PartitionTarget target = target_;
     target.rebuilds_deleted_outputs |= open && is_rebuild(*open);
-    target.submits_refused_input = target.is_primary && !cluster_.is_local();
+    target.submits_refused_input = submits_refused_input(target, cluster_);
     target.needs_job = std::exchange(needs_job_, false);
     RS_ASSIGN_OR_RETURN(PartitionPlan plan, make_plan(target));
     if (target_.is_preparation) return prepare_partition(plan);
@@ -360,6 +367,11 @@ class PartitionSync {
         (was_revision_aborted_ && dataset::is_revision(transaction))) {
       return aborted_status_;
     }
+    // The first entry of a process needs the probe of its store, and repeats one that has failed.
+    std::jthread probe;
+    if (is_s3_url(log_.get_root_url())) {
+      probe = start_thread([&] { dataset::prepare_root(log_.get_root_url()).IgnoreError(); });
+    }
     const std::string output_url = get_output_url(transaction.output_path());
     if (output::read_manifest(output_url).ok()) {
       // Another writer may have committed it since the plan, which record_plan then finds.
@@ -451,7 +463,9 @@ class PartitionSync {
     ++job_count_;
     console::print_notice(
         fmt::format("partition={}: writing output={}", target_.name, request.output_url()));
+    std::jthread sampling = start_range_sampling(log_, target_.name);
     const JobOutcome outcome = run_job(cluster_, request);
+    sampling = {};
     if (!outcome.job.job_id().empty()) result_.jobs.push_back(outcome.job);
     result_.has_unknown_job = is_unknown(outcome.status);
     if (result_.has_unknown_job) {
@@ -532,6 +546,7 @@ class PartitionSync {
   const std::stop_token& stop_token_;
   PartitionResult& result_;
   FileCache cache_;
+  std::optional<Result<PartitionPlan>> first_plan_;
   int job_count_ = 0;
   bool needs_job_ = false;  // For the next plan.
   bool has_rerun_job_ = false;
@@ -589,9 +604,18 @@ Result<PartitionPlan> plan_target(const std::string& root_url,
 }
 
 void sync_partition(dataset::Log& log, JobCluster& cluster, const PartitionTarget& target,
-                    const std::stop_token& stop_token, PartitionResult& result) {
-  result.status = PartitionSync(log, cluster, target, stop_token, result).run_steps();
+                    const std::stop_token& stop_token, PartitionResult& result,
+                    std::optional<Result<PartitionPlan>> first_plan) {
+  result.status =
+      PartitionSync(log, cluster, target, stop_token, result).run_steps(std::move(first_plan));
   result.version = log.get_snapshot().version();
+}
+
+Result<PartitionPlan> make_first_plan(const dataset::Log& log, const JobCluster& cluster,
+                                      PartitionTarget target, const std::stop_token& stop_token) {
+  target.submits_refused_input = submits_refused_input(target, cluster);
+  FileCache cache;
+  return plan_target(log.get_root_url(), log.get_snapshot(), target, cache, stop_token);
 }
 
 Status record_unreached_partition(dataset::Log& log, JobCluster& cluster,

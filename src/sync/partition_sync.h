@@ -1,6 +1,7 @@
 // Brings one partition up to date: plans a step, takes it, and repeats.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,7 +35,13 @@ struct PartitionResult {
 // Continues an open transaction of `cluster`, and aborts another's once its lease has expired.
 // Appends nothing, and does not use `cluster`, if the partition is up to date. Adds to `result`.
 void sync_partition(dataset::Log& log, JobCluster& cluster, const PartitionTarget& target,
-                    const std::stop_token& stop_token, PartitionResult& result);
+                    const std::stop_token& stop_token, PartitionResult& result,
+                    std::optional<Result<PartitionPlan>> first_plan = std::nullopt);
+
+// Returns a `first_plan` for sync_partition at this version of `log`. Requires: the partition has
+// no open transaction.
+Result<PartitionPlan> make_first_plan(const dataset::Log& log, const JobCluster& cluster,
+                                      PartitionTarget target, const std::stop_token& stop_token);
 
 // If the command has exclusions, records them and the files that the partition lacks, so that the
 // next command skips the same files. Does not use `cluster`.

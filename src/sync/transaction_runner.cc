@@ -6,6 +6,8 @@
 #include "base/threads.h"
 #include "console/job_monitor.h"
 #include "dataset/lease.h"
+#include "dataset/range_samples.h"
+#include "dataset/source_lookup.h"
 
 namespace rangesort::sync {
 namespace {
@@ -64,6 +66,23 @@ JobOutcome follow_job(JobCluster& cluster, const proto::DatasetBinding& binding,
       },
       outcome.job);
   return outcome;
+}
+
+std::jthread start_range_sampling(const dataset::Log& log, const std::string& partition_name) {
+  const dataset::PartitionView view(log.get_root_url(), log.get_snapshot(), partition_name);
+  std::vector<proto::DatasetOutput> outputs;
+  for (const proto::Partition* const partition : dataset::list_near_partitions(view)) {
+    outputs.insert(outputs.end(), partition->outputs().begin(), partition->outputs().end());
+  }
+  if (outputs.empty()) return {};
+  return start_thread(
+      [root_url = view.root_url, outputs = std::move(outputs)](const std::stop_token& stop_token) {
+        // Only the newest lacks them after release 2.0.
+        for (auto output = outputs.rbegin();
+             output != outputs.rend() && !stop_token.stop_requested(); ++output) {
+          dataset::complete_range_samples(root_url, *output, stop_token).IgnoreError();
+        }
+      });
 }
 
 }  // namespace rangesort::sync
