@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/file_version.h"
+#include "base/parallel.h"
 #include "input/file_names.h"
 #include "input/held_files.h"
 #include "input/late_outputs.h"
@@ -116,25 +117,35 @@ Result<std::vector<output::OutputSources>> read_all_sources(const proto::JobRequ
                                                             InputSelection& selection) {
   const std::string expected_framing = describe_framing(proto::make_record_format(request));
   std::vector<output::OutputSources> all_sources;
+  // A store's latency is worth the memory of several input lists, of up to tens of MB each.
+  const size_t thread_count = is_s3_url(selection.outputs[0].url) && !refers_to_sources ? 4 : 1;
+  std::vector<Result<output::OutputSources>> results(selection.outputs.size());
   ListingBudget budget;
-  for (const ListedOutput& output : selection.outputs) {
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(results.size(), thread_count, [&](size_t index, size_t) -> Status {
+        const ListedOutput& output = selection.outputs[index];
+        Result<output::OutputSources>& sources = results[index];
+        sources = refers_to_sources ? output::OutputSources{.output_url = output.url,
+                                                            .unknown_urls = {output.pinned_url}}
+                                    : read_output_sources(output);
+        if (!sources.ok()) return keep_outage(sources.status());
+        for (const proto::SourceFile& file : sources->files) {
+          RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+        }
+        return {};
+      }));
+  for (size_t index = 0; index < results.size(); ++index) {
+    const ListedOutput& output = selection.outputs[index];
     const std::string framing = describe_framing(output::make_record_format(output.manifest));
     if (framing != expected_framing) {
       selection.refusals.add_refusal(output.url, "its manifest has {}, not {}", framing,
                                      expected_framing);
     }
-    Result<output::OutputSources> sources =
-        refers_to_sources
-            ? output::OutputSources{.output_url = output.url, .unknown_urls = {output.pinned_url}}
-            : read_output_sources(output);
-    RS_RETURN_IF_ERROR(keep_outage(sources.status()));
+    Result<output::OutputSources>& sources = results[index];
     if (!sources.ok()) {
       selection.refusals.add_refusal(output.url, "its source files cannot be read: {}",
                                      get_message(sources.status()));
       sources = output::OutputSources{output.url};
-    }
-    for (const proto::SourceFile& file : sources->files) {
-      RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
     }
     if (request.input_options().duplicate_files() == proto::DUPLICATES_SKIP) {
       refuse_inherited_drops(output, *sources, selection.refusals);

@@ -15,6 +15,7 @@
 #include "input/input_errors.h"
 #include "input/named_ranges.h"
 #include "input/uncovered_directories.h"
+#include "output/pinned_url.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
@@ -159,6 +160,8 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
     const Status status = run_in_parallel(
         expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
           const std::string& url = *distinct_urls[index];
+          // The resolver expands it without its pin.
+          if (context.resolve_expansions && !output::split_pinned_url(url).pin.empty()) return {};
           RS_ASSIGN_OR_RETURN(
               expansions[index],
               expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));

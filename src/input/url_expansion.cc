@@ -156,6 +156,7 @@ class UrlExpander {
     find_possible_prefixes(entries);
     record_search(directory_url, pattern);
     for (Entry& entry : entries) {
+      if (is_last) prefetch_manifests(entries, &entry - entries.data());
       if ((!is_last || names_directories_) && is_file(entry)) continue;
       RS_ASSIGN_OR_RETURN(const Selection selection, select_entry(entry, pattern));
       if (selection == Selection::kHidden && selects_ranges) {
@@ -462,7 +463,9 @@ class UrlExpander {
         entry != nullptr && entry->type != Type::kDirectory) {
       if (!entry->error.ok()) return add_omission(entry->error);
       RS_RETURN_IF_ERROR(budget_.add_bytes(entry->file.url, entry->file.size_bytes));
-      Result<output::Manifest> manifest = output::read_manifest(url);
+      auto prefetched = prefetched_manifests_.extract(url);
+      Result<output::Manifest> manifest =
+          prefetched ? std::move(prefetched.mapped()) : output::read_manifest(url);
       if (manifest.ok()) return add_output(url, *std::move(manifest), entries);
       const Status error = apply_manifest_exclusion(options_, url, manifest.status());
       if (!absl::IsNotFound(error)) return add_omission(error);
@@ -483,6 +486,7 @@ class UrlExpander {
         prefetch_directories(std::span(entries).subspan(
             index, std::min(kPrefetchBatchCount, entries.size() - index)));
       }
+      prefetch_manifests(entries, index);
       Entry& entry = entries[index];
       RS_ASSIGN_OR_RETURN(const Selection selection, select_entry(entry, "*"));
       if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));
@@ -573,6 +577,34 @@ class UrlExpander {
     }
   }
 
+  // At the first of each batch of `entries`, reads the manifests that the store's listing has shown
+  // in its directories concurrently.
+  void prefetch_manifests(std::span<const Entry> entries, size_t index) {
+    if (index % kStorageConcurrency != 0 || entries.size() < 2 || lists_only_directories_ ||
+        !is_s3_url(entries[index].file.url)) {
+      return;
+    }
+    std::vector<const std::string*> urls;
+    for (const Entry& entry :
+         entries.subspan(index, std::min(kStorageConcurrency, entries.size() - index))) {
+      if (entry.type != Type::kDirectory || is_hidden_name(get_name(entry)) ||
+          is_excluded(options_, entry.file.url)) {
+        continue;
+      }
+      const Result<Entries> manifest =
+          reader_.find_entries(storage::join_url(entry.file.url, output::kManifestName));
+      if (manifest.ok() && !manifest->empty()) urls.push_back(&entry.file.url);
+    }
+    std::vector<std::optional<Result<output::Manifest>>> manifests(urls.size());
+    run_in_parallel(urls.size(), kStorageConcurrency, [&](size_t url_index, size_t) {
+      return manifests[url_index].emplace(output::read_manifest(*urls[url_index])).status();
+    }).IgnoreError();
+    for (size_t url_index = 0; url_index < urls.size(); ++url_index) {
+      if (!manifests[url_index]) continue;
+      prefetched_manifests_.emplace(*urls[url_index], *std::move(manifests[url_index]));
+    }
+  }
+
   // An unreadable directory is an omission, so that the refusal lists the others too.
   Result<Entries> read_entries(const std::string& url, const EntryQuery& query) {
     auto prefetched = prefetched_entries_.extract(url);
@@ -610,7 +642,8 @@ class UrlExpander {
   bool lists_only_directories_ = false;  // Its caller looks for outputs among the hidden ones.
   UrlExpansion expansion_;
   std::vector<storage::FileIdentity> ancestors_;
-  std::map<std::string, Result<Entries>> prefetched_entries_;  // By directory.
+  std::map<std::string, Result<Entries>> prefetched_entries_;             // By directory.
+  std::map<std::string, Result<output::Manifest>> prefetched_manifests_;  // Likewise.
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import threading
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from support.checker import check_output, read_manifest
 from support.datasets import make_scans
 from support.nights import DAYS, Nights
+from support.process import wait_until
 from support.records import KEY, Job
 from support.s3_proxy import Request, insert_s3_proxy
 
@@ -17,11 +19,18 @@ RANGE_COUNT = 40
 
 
 @pytest.fixture
-def proxy(cluster, minio_server):
+def seal_gate(cluster):
+    gate = cluster.create_gate()
+    gate.open()
+    return gate
+
+
+@pytest.fixture
+def proxy(cluster, minio_server, seal_gate):
     """Only the coordinator and the commands use it."""
     direct_url = cluster.environment["AWS_ENDPOINT_URL"]
     proxy = insert_s3_proxy(cluster, minio_server)
-    cluster.start_coordinator()
+    cluster.start_coordinator(faults=seal_gate.make_rule("coordinator.seal_listing"))
     proxy_url = cluster.environment["AWS_ENDPOINT_URL"]
     cluster.environment["AWS_ENDPOINT_URL"] = direct_url
     cluster.start(1)
@@ -31,6 +40,19 @@ def proxy(cluster, minio_server):
 
 def count_requests(proxy, pattern):
     return proxy.add_rule(pattern, itertools.repeat(Request.forward_request))
+
+
+def require_overlap(proxy, *patterns):
+    """Holds the first request of each pattern until all have arrived. Returns a function
+    that tells whether they did."""
+    barrier = threading.Barrier(len(patterns), timeout=60)
+
+    def wait_for_others(request):
+        barrier.wait()
+        request.forward_request()
+
+    rules = [proxy.add_rule(pattern, [wait_for_others]) for pattern in patterns]
+    return lambda: not barrier.broken and all(rule.match_count == 1 for rule in rules)
 
 
 def sort_two_nights(cluster, *options):
@@ -131,3 +153,65 @@ def test_reducers_take_the_samples_that_a_read_of_the_ranges_gives(cluster, prox
     head_requests = count_requests(proxy, rf"^HEAD \S*/{DAYS[0]}/\S*/part-")
     cluster.run_command(*arguments)
     assert (nights.storage.read_file(path), head_requests.match_count) == (content, 0)
+
+
+def test_command_samples_an_earlier_output_before_the_seal(cluster, proxy, seal_gate):
+    nights = Nights(cluster)
+    nights.sort_new_files(f"{DAYS[0]}/a.dat")
+    path, _ = read_range_samples(nights)
+    nights.storage.delete_file(path)
+    nights.add_files(f"{DAYS[1]}/a.dat")
+    seal_gate.path.touch()
+    process = nights.start_sync()
+    wait_until(lambda: path in nights.storage.list_files("sorted"), "the samples are stored")
+    seal_gate.open()
+    assert process.wait_for_exit() == 0
+    nights.check_complete()
+
+
+def test_sync_requests_the_files_of_earlier_nights_together(cluster, proxy):
+    nights = sort_two_nights(cluster)
+    nights.add_files(f"{DAYS[2]}/a.dat")
+    paths = [path for path in nights.storage.list_files("sorted/_dataset/sources")
+             if not path.endswith(".urls")]
+    assert len(paths) == 6
+    have_files_overlapped = require_overlap(proxy, *(rf"^GET \S*/{path}" for path in paths))
+    have_listings_overlapped = require_overlap(
+        proxy, *(rf"^GET \S*prefix=scans%2F{day}%2F" for day in DAYS[:3]))
+    log_reads = count_requests(proxy, r"^GET \S*prefix=\S*checkpoints")
+    nights.run_sync()
+    # The command reads the log from its start once, and so does the coordinator.
+    assert (have_files_overlapped(), have_listings_overlapped(), log_reads.match_count) == (
+        True, True, 2)
+    nights.check_complete()
+
+
+def test_merge_requests_the_manifests_and_input_lists_of_its_nights_together(cluster, proxy):
+    job = make_merge_job(sort_two_nights(cluster), "sorted/2027-*")
+    checks = [require_overlap(proxy, *(rf"^GET \S*/{day}/\S*{name}" for day in DAYS[:2]))
+              for name in ("_manifest", "_inputs")]
+    cluster.run_job(job)
+    assert all(has_overlapped() for has_overlapped in checks)
+
+
+def test_plan_of_a_later_night_is_made_again_after_a_commit(cluster, proxy):
+    nights = sort_two_nights(cluster)
+    nights.add_files(f"{DAYS[0]}/late.dat", f"{DAYS[2]}/a.dat")
+    for day in DAYS[1:3]:
+        nights.copy_file(f"{DAYS[0]}/late.dat", f"{day}/copy.dat")
+    nights.run_sync()
+    nights.check_complete()
+
+
+def test_damage_that_is_found_beside_a_job_is_recorded_until_its_repair(cluster, proxy):
+    nights = sort_two_nights(cluster)
+    listed_range = read_manifest(nights.make_nightly_job(DAYS[0]))["ranges"][7]
+    path = f"sorted/{DAYS[0]}/{listed_range['path']}"
+    content = nights.storage.read_file(path)
+    nights.storage.write_file(path, content[:-100] + bytes(100))
+    nights.add_files(f"{DAYS[2]}/a.dat")
+    assert path in nights.run_sync(expected_status=1).stderr
+    assert nights.list_pending_urls() != []
+    nights.storage.write_file(path, content)
+    nights.run_sync()
+    nights.check_complete()
