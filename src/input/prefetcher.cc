@@ -48,8 +48,16 @@ void Prefetcher::load_pieces(size_t request_index, uint64_t offset) {
       request.expected_end_offset =
           offset + std::max(kMinExtensionBytes, offset - request.begin_offset);
     }
-    pieces_ = fetch_pieces(plan_pieces(request_index, offset, halves_[0]));
+    // Both halves are empty, so their requests wait for the store at the same time.
+    pieces_ = plan_pieces(request_index, offset, halves_[0]);
+    start_next_fetch();
+    pieces_ = fetch_pieces(std::move(pieces_));
+  } else {
+    start_next_fetch();
   }
+}
+
+void Prefetcher::start_next_fetch() {
   const Piece& last = pieces_.back();
   Pieces next = plan_pieces(last.request_index, last.offset + last.bytes.size(), halves_[1]);
   if (next.empty() || !last.status.ok()) return;

@@ -44,6 +44,7 @@ class Prefetcher {
   Pieces fetch_pieces(Pieces pieces) const;
   const Piece* find_piece(size_t request_index, uint64_t offset) const;
   void load_pieces(size_t request_index, uint64_t offset);
+  void start_next_fetch();
 
   std::vector<Request> requests_;
   std::array<std::span<std::byte>, 2> halves_;  // Of `pieces_` and of `next_pieces_`.

@@ -5,7 +5,6 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
-#include "base/s3_url.h"
 #include "input/key_values.h"
 #include "input/record_scanner.h"
 #include "input/stored_checksums.h"
@@ -31,11 +30,6 @@ Status pin_current_versions(storage::ExtentList& extents) {
   return run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
     proto::Extent& extent = extents[static_cast<int>(index)];
     proto::InputFile& file = *extent.mutable_file();
-    // After the loss of a MinIO server, a HEAD waits for up to 60 s, and a GET for about 10 s.
-    if (is_s3_url(file.url()) && proto::get_stored_bytes(file) > 0) {
-      Status status = storage::check_readable(file);
-      if (status.ok() || absl::IsUnavailable(status)) return status;
-    }
     RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file.url()));
     const Result<storage::FileInfo> current = storage->get_file_info(file.url());
     if (!current.ok()) return keep_outage(current.status());
@@ -230,6 +224,27 @@ Status hash_stored_bytes(MapState& state, const InputMemory& memory) {
   return {};
 }
 
+// A map takes more than its share only after the sample, which may need that memory.
+Status read_split(MapState& state) {
+  return execute_with_input_memory(
+      state.extents, state.resources.arena, state.context,
+      [&](const InputMemory& memory) {
+        if (state.task.hashes_stored_bytes()) return hash_stored_bytes(state, memory);
+        if (!state.extents.empty()) RS_RETURN_IF_ERROR(verify_divided_file(state, memory));
+        return map_split(state, memory, /*end_fraction=*/1);
+      },
+      [&] { return state.wait_for_plan(); });
+}
+
+bool may_have_new_version(const Status& status) {
+  if (status.ok()) return false;
+  const proto::TaskFailure::Cause cause = make_task_failure(status).cause();
+  return cause == proto::TaskFailure::INPUT_CHANGED ||
+         cause == proto::TaskFailure::INPUT_UNREADABLE;
+}
+
+const std::string& get_version(const proto::Extent& extent) { return extent.file().version(); }
+
 }  // namespace
 
 Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
@@ -250,19 +265,15 @@ Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
   // The other tasks only compare the records with those of a map that has confirmed the hashes.
   state.checks_hashes =
       !task.ignores_versions() && !task.writes_no_runs() && !proto::is_segment(task);
-  if (task.ignores_versions()) {
+  Status status = read_split(state);
+  // Reducers wait for such a map, and its files rarely have new versions, so it does not ask first.
+  if (task.ignores_versions() && may_have_new_version(status)) {
     RS_RETURN_IF_ERROR(
         attach_failure_cause(pin_current_versions(state.extents), ErrorSource::kInput));
+    if (!std::ranges::equal(state.extents, task.extents(), {}, get_version, get_version))
+      status = read_split(state);
   }
-  // A map takes more than its share only after the sample, which may need that memory.
-  RS_RETURN_IF_ERROR(execute_with_input_memory(
-      state.extents, resources.arena, context,
-      [&](const InputMemory& memory) {
-        if (task.hashes_stored_bytes()) return hash_stored_bytes(state, memory);
-        if (!state.extents.empty()) RS_RETURN_IF_ERROR(verify_divided_file(state, memory));
-        return map_split(state, memory, /*end_fraction=*/1);
-      },
-      [&] { return state.wait_for_plan(); }));
+  RS_RETURN_IF_ERROR(status);
   return task.writes_no_runs() ? Status() : inject_fault("map.done");
 }
 
