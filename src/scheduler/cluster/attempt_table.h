@@ -37,6 +37,7 @@ struct Attempt {
   double relative_size = 1;  // The multiple of the median duration that its task should take.
   bool is_optional = false;
   bool is_stalled = false;  // Its task no longer counts on it, although it may still finish first.
+  bool has_shared_delay = false;  // It was late together with most others; see StragglerDetector.
   bool awaits_budget_for_abort = false;  // Its worker is isolated.
   int timeline_index = -1;
   uint64_t repeated_bytes = 0;  // The task's size, if it has run before.

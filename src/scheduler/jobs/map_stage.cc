@@ -67,6 +67,8 @@ TaskSet::Policy MapStage::create_policy() {
             return job_.job.phase() != proto::REDUCE &&
                    worker.heartbeat.scratch_free_bytes() >= get_run_bytes(0);
           },
+      // Reducers wait for the last rerun, which would be one of the slowest host's equal share.
+      .limits_host_cpus = [this] { return job_.job.phase() == proto::REDUCE; },
       .handle_start =
           [this](Attempt& attempt, bool is_backup) {
             const uint32_t index = attempt.identity.index();

@@ -127,6 +127,27 @@ bool is_usable_worker(const Cluster& cluster, const Worker& worker) {
          !SlotAllocator(cluster, proto::BATCH_TASK, {}).is_blocked(worker, kPolicy.hang_timeout);
 }
 
+HostCpuLimit::HostCpuLimit(const Cluster& cluster, const AttemptTable::Group& attempts)
+    : applies_(cluster.workers.get_connected_count() >= kMinLargeClusterSize),
+      thread_counts_(cluster.workers.get_host_count()) {
+  for (const auto& [task_index, task_attempts] : attempts) {
+    for (const Attempt* attempt : task_attempts) {
+      if (!attempt->is_stalled && cluster.is_responsive(attempt->worker_index))
+        record_start(cluster.workers.get_worker(attempt->worker_index));
+    }
+  }
+}
+
+bool HostCpuLimit::has_room(const Worker& worker) const {
+  return !applies_ || busy_indexes_.contains(worker.index) ||
+         thread_counts_[worker.host_index] < std::max(worker.hello.host_cpu_count(), 1U);
+}
+
+void HostCpuLimit::record_start(const Worker& worker) {
+  if (busy_indexes_.insert(worker.index).second)
+    thread_counts_[worker.host_index] += worker.hello.thread_count();
+}
+
 std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,
                                               const std::function<bool(const Worker&)>& is_usable) {
   std::vector<bool> is_oversubscribed(cluster.workers.get_workers().size());

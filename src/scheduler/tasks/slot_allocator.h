@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "scheduler/cluster/cluster.h"
@@ -55,6 +56,22 @@ class SlotAllocator {
 // whose attempt has not hung for hang_timeout. A suspect worker counts, because it may only be
 // paused.
 bool is_usable_worker(const Cluster& cluster, const Worker& worker);
+
+// Keeps the workers that run the tasks of one set within the CPUs of each host of a large cluster.
+// The other tasks stay queued, so a faster host takes more of them.
+class HostCpuLimit {
+ public:
+  HostCpuLimit(const Cluster& cluster, const AttemptTable::Group& attempts);
+
+  // Returns true for a worker that runs such a task already: its own slots limit it.
+  bool has_room(const Worker& worker) const;
+  void record_start(const Worker& worker);
+
+ private:
+  const bool applies_;
+  std::set<WorkerIndex> busy_indexes_;
+  std::vector<uint32_t> thread_counts_;  // Of those workers, by host.
+};
 
 // Returns, for each worker of a large cluster, whether other usable workers already
 // occupy all CPUs of its host with tasks of `kind`, or as many hosts as one job may

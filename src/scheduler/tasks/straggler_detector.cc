@@ -90,8 +90,35 @@ bool StragglerDetector::is_widespread(const std::set<WorkerIndex>& worker_indexe
                      count_comparable_workers(active_count, responsive_count));
 }
 
+// If tasks are late on most of the hosts that still have one, they wait for the store or for the
+// same holders. Backups may escape that delay, but it counts against no worker.
+void StragglerDetector::mark_shared_delays(const AttemptTable::Group& attempts) const {
+  const auto get_host = [&](const Attempt* attempt) {
+    return cluster_.workers.get_worker(attempt->worker_index).host_index;
+  };
+  std::vector<Attempt*> late_attempts;
+  std::set<uint32_t> late_hosts;
+  for (const auto& [task_index, task_attempts] : attempts) {
+    Attempt* first = task_attempts.front();
+    if (!is_late(*first) || !cluster_.is_responsive(first->worker_index)) continue;
+    late_attempts.push_back(first);
+    late_hosts.insert(get_host(first));
+  }
+  if (late_hosts.size() < 2) return;
+  std::set<uint32_t> active_hosts;
+  for (const auto& [task_index, task_attempts] : attempts)
+    active_hosts.insert(get_host(task_attempts.front()));
+  if (!is_majority(
+          late_hosts.size(),
+          count_comparable_workers(active_hosts.size(), cluster_.workers.get_host_count()))) {
+    return;
+  }
+  for (Attempt* attempt : late_attempts) attempt->has_shared_delay = true;
+}
+
 StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
     const AttemptTable::Group& attempts) {
+  mark_shared_delays(attempts);
   Stragglers stragglers{.needless_trial = find_needless_trial(attempts)};
   double longest_remaining_ms = kPolicy.trial_delay.count();
   std::set<WorkerIndex> late_workers;

@@ -53,6 +53,7 @@ class StragglerDetector {
   Duration get_time_since(Instant time) const;
   double estimate_remaining_ms(const Attempt& attempt) const;
   Attempt* find_needless_trial(const AttemptTable::Group& attempts) const;
+  void mark_shared_delays(const AttemptTable::Group& attempts) const;
   bool has_stalled(const Attempt& attempt) const;
   bool is_widespread(const std::set<WorkerIndex>& worker_indexes) const;
 

@@ -47,7 +47,8 @@ void TaskSet::set_need(uint32_t task_index, Need need) {
   required_count_ += int{need == Need::kRequired} - int{previous == Need::kRequired};
   while (need == Need::kNone && attempts_.contains(task_index)) {
     Attempt& attempt = *get_attempts(task_index).front();
-    if (stragglers_.is_late(attempt) && attempt.progress.fraction < kPolicy.max_slow_progress) {
+    if (stragglers_.is_late(attempt) && !attempt.has_shared_delay &&
+        attempt.progress.fraction < kPolicy.max_slow_progress) {
       cluster_.health.mark_slow(attempt.worker_index, (context_.get_now() - attempt.start_time) *
                                                           kPolicy.slow_penalty_factor);
     }
@@ -199,11 +200,15 @@ void TaskSet::assign_tasks() {
   });
   std::map<uint32_t, Rating> best_ratings;
   if (policy_.balances_hosts) balancer_.update_shares(attempts_, required_queue_.size());
+  std::optional<HostCpuLimit> cpu_limit;
+  if (policy_.limits_host_cpus()) cpu_limit.emplace(cluster_, attempts_);
   for (std::vector<const Worker*> remaining = candidates; !remaining.empty();) {
     std::erase_if(remaining, [&](const Worker* worker) {
+      if (cpu_limit && !cpu_limit->has_room(*worker)) return true;
       const bool is_assigned = try_assign_optional_task(*worker, relocation_queue_) ||
                                try_assign_required_task(*worker, best_ratings) ||
                                try_assign_optional_task(*worker, optional_queue_);
+      if (is_assigned && cpu_limit) cpu_limit->record_start(*worker);
       return !is_assigned || !slots_.has_free_slot(*worker);
     });
   }

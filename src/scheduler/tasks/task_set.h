@@ -46,6 +46,8 @@ class TaskSet {
     };
     // If set, tasks avoid a worker once others for which this is true occupy all CPUs of its host.
     std::function<bool(const Worker&)> occupies_host_cpus;
+    // While it is true, any worker may take a task, but within a HostCpuLimit.
+    std::function<bool()> limits_host_cpus = [] { return false; };
     std::function<void(Attempt&, bool is_backup)> handle_start = [](auto&, bool) {};
     // Returns false if the budget does not cover an optional attempt, and otherwise charges it.
     std::function<bool(uint32_t task_index, bool is_trial)> try_charge_budget = [](uint32_t, bool) {

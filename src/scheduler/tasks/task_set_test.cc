@@ -73,6 +73,19 @@ TEST(BackupTest, OutrunWorkerIsAvoided) {
   EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("slower"));
 }
 
+TEST(BackupTest, AttemptsThatAreLateOnManyHostsCountAgainstNoWorker) {
+  const auto count_avoidances = [](size_t late_count) {
+    Scenario scenario(100, 2, 8, /*workers_per_host=*/2);
+    for (size_t index = 0; index < late_count; ++index)
+      scenario.workers[2 * index].reduce_duration = 600s;
+    scenario.run_for(15s);
+    EXPECT_EQ(scenario.count_backups(), 2 * late_count);
+    return scenario.count_events("worker_avoided");
+  };
+  EXPECT_EQ(count_avoidances(2), 2);
+  EXPECT_EQ(count_avoidances(10), 0);
+}
+
 TEST(BackupTest, ReducersThatWaitForARunGetNoBackup) {
   Scenario scenario = create_short_job(20);
   set_all_workers(scenario, &ScenarioWorker::map_duration, 50s);
@@ -383,6 +396,22 @@ TEST(PlacementTest, WorkerWithALateHeartbeatGetsNoRerun) {
   ASSERT_EQ(scenario.count_events("worker_suspected"), 0);
   EXPECT_EQ(scenario.count_map_reruns(), 2);
   EXPECT_FALSE(has_map(scenario.workers[1]));
+}
+
+TEST(PlacementTest, FasterHostsTakeMoreOfManyReruns) {
+  constexpr size_t kWorkersPerHost = 8;
+  Scenario scenario(10 * kWorkersPerHost, 10, 1000, kWorkersPerHost);
+  for (size_t index = 0; index < scenario.workers.size(); ++index) {
+    scenario.workers[index].hello.set_host_cpu_count(2);
+    scenario.reconnect_worker(index);
+  }
+  scenario.run_for(10s);
+  const uint64_t earlier_rerun_count = scenario.count_map_reruns();
+  for (size_t index = 0; index < kWorkersPerHost; ++index) scenario.kill_worker(index);
+  scenario.run_for(200ms);
+  EXPECT_EQ(std::ranges::count_if(scenario.workers, has_map), 9 * 2);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_map_reruns() - earlier_rerun_count, 10 * kWorkersPerHost);
 }
 
 TEST(PlacementTest, DrainMovesRunsDuringTheJob) {
