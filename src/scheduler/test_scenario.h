@@ -176,6 +176,8 @@ class Scenario {
 
   std::vector<ScenarioWorker> workers;
   uint64_t logged_optional_bytes = 0;
+  bool answers_run_storage_requests = false;
+  std::map<uint32_t, uint32_t> first_holders;  // By run id, as reducers were last told.
 
  private:
   static constexpr int64_t kStartUnixMs = 1'800'000'000'000;
@@ -326,7 +328,29 @@ class Scenario {
     }
   }
 
+  void answer_request(const ScenarioWorker& worker, const proto::RunStorageRequest& request) {
+    proto::WorkerMessage message;
+    proto::RunStorageReport& report = *message.mutable_run_storage_report();
+    report.set_run_set_id(kRunSetId);
+    for (const proto::StoredRun& run : request.attached_runs()) {
+      *report.mutable_run() = run;
+      send_message(worker, message);
+    }
+    report.set_is_upload(true);
+    for (const uint64_t name : request.uploaded_run_names()) {
+      *report.mutable_run() = create_stored_run(name);
+      report.mutable_run()->mutable_object()->set_url(std::to_string(name));
+      send_message(worker, message);
+    }
+  }
+
   void deliver_message(ScenarioWorker& worker, const proto::CoordinatorMessage& message) {
+    for (const proto::RunLocations::Location& location : message.run_locations().locations()) {
+      if (!location.holder_indexes().empty())
+        first_holders[location.run_id()] = location.holder_indexes(0);
+    }
+    if (answers_run_storage_requests && worker.session_id != 0 && !worker.is_silent)
+      answer_request(worker, message.run_storage_request());
     worker.was_told_to_exit |= message.has_exit();
     if (message.has_task()) {
       const proto::MapTask& map = message.task().map();

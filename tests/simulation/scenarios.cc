@@ -3,6 +3,7 @@
 #include "faults.h"
 #include "model_client.h"
 #include "model_task.h"
+#include "scheduler/jobs/status_builder.h"
 #include "seeded_run.h"
 
 namespace rangesort::simulation {
@@ -168,6 +169,37 @@ void destroy_host_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   world.loop.sleep_for(500);
   destroy_host(world, world.hosts[1]);
+}
+
+// Each step takes 10 of 125 hosts. The third shows a rate that takes half of all, so no later
+// silence gets the 6 s of a possible pause.
+void destroy_hosts_in_steps(World& world) {
+  constexpr size_t kHostsPerStep = 10;
+  constexpr int64_t kMaxLateReactionMs = 2000;
+  // As on two-core machines with a store server, where a task takes several seconds.
+  for (const auto& worker : world.workers) worker->get_hardware().processor.set_slowdown(12);
+  wait_for_event(world, "MAP_TASK");
+  const std::string job_id = world.clients.front()->get_job_id();
+  for (size_t step = 0; step < 6; ++step) {
+    while (scheduler::compute_job_progress(*world.checker.find_logged_job(job_id)) <
+           0.2 + 0.12 * static_cast<double>(step)) {
+      world.loop.sleep_for(10);
+    }
+    for (size_t index = step * kHostsPerStep; index < (step + 1) * kHostsPerStep; ++index) {
+      for (ModelWorker* worker : world.hosts[index].workers) {
+        world.event_counts[kVictimRunEvent] +=
+            std::ranges::count(worker->get_attempts(), proto::MAP_TASK, &proto::Attempt::kind);
+        select_victim(world, worker->get_node()).kill_process(/*is_silent=*/true);
+      }
+    }
+    const int64_t loss_ms = world.loop.get_time();
+    wait_for_event(world, "MAP_TASK");
+    const int64_t reaction_ms = world.loop.get_time() - loss_ms;
+    world.checker.check_condition(step < 3 || reaction_ms <= kMaxLateReactionMs,
+                                  "reruns started late, after ms:", std::to_string(reaction_ms));
+  }
+  wait_for_event(world, "commit_started");
+  check_event_count(world, "worker_avoided", 0);
 }
 
 // Twelve holders serve far slower than the others, as if only their runs were not cached. They are
@@ -618,6 +650,15 @@ std::span<const Scenario> get_scenarios() {
        .max_seconds = 17,
        .max_verification_seconds = 2,
        .max_map_rerun_count = 17},  // The most runs on a host; the average is 16.
+      {.name = "mass-loss",
+       .description = "48% of 1,000 workers lose power in six steps, in a job with run storage",
+       .shape = make_shape(1000, 1000, 8),
+       .inject_faults = destroy_hosts_in_steps,
+       .max_seconds = 77,
+       .max_verification_seconds = 1,
+       .max_map_rerun_count = 0,
+       .range_count = 3000,
+       .has_run_storage = true},
       {.name = "unequal-hosts",
        .description =
            "One of 250 busy hosts loses power. Processors differ twofold, and 12 disks more",
@@ -836,10 +877,13 @@ std::span<const Scenario> get_scenarios() {
 void run_scenario(World& world, const Scenario& scenario) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;
+  if (scenario.has_run_storage) world.losses.record_run_storage();
   const ModelClient& client = *world.clients.emplace_back(std::make_unique<ModelClient>(
-      world, ModelClient::Options{.output_url = "/simulated/output",
-                                  .range_count = scenario.range_count,
-                                  .trusts_upload_checksums = scenario.trusts_upload_checksums}));
+      world,
+      ModelClient::Options{.output_url = "/simulated/output",
+                           .range_count = scenario.range_count,
+                           .trusts_upload_checksums = scenario.trusts_upload_checksums,
+                           .run_storage_url = scenario.has_run_storage ? kRunStorageUrl : ""}));
   bool has_injected_faults = false;
   loop.start_fiber(std::make_shared<Process>(), [&] {
     scenario.inject_faults(world);

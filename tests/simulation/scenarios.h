@@ -29,6 +29,7 @@ struct Scenario {
   // only the time that the store, or the links of this many workers, need for the output's bytes.
   int64_t verifier_count = 0;
   bool trusts_upload_checksums = false;
+  bool has_run_storage = false;
 };
 
 std::span<const Scenario> get_scenarios();

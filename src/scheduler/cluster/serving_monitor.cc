@@ -101,8 +101,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     // The window that showed it behind counts too, and must not overlap a general stall.
     const Duration duration =
         stall_timer_.get_elapsed_time(holder.last_normal_rate_time - kPolicy.serving_window);
-    if (duration > kPolicy.serving_window + kPolicy.slow_confirmation_time &&
-        has_recent_heartbeat(holder) && is_slower_than_most(holder, holder_indexes) &&
+    if (is_slowness_confirmed(holder, duration) && is_slower_than_most(holder, holder_indexes) &&
         (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time))) {
       mark_slow(holder,
                 {(served_bytes - holder.last_normal_rate_bytes) / behind_time.count(), duration});
@@ -110,6 +109,18 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     report_delay(index, holder.last_delivery_time, /*is_stall=*/true);
     is_delaying_reducers_ |= fetching_surplus > 0 && !is_stalled(index);
   }
+}
+
+// The holder may have recovered since its last heartbeat, or within the interval before it, which
+// the window hides.
+bool ServingMonitor::is_slowness_confirmed(const Holder& holder, Duration duration) const {
+  if (holder.samples.size() < 2 || !has_recent_heartbeat(holder)) return false;
+  const Sample& last = holder.samples.back();
+  const Sample& previous = holder.samples.end()[-2];
+  const bool is_still_busy = last.busy_time - previous.busy_time >=
+                             (last.time - previous.time) * kPolicy.saturated_busy_fraction;
+  const Duration unconfirmed_time = context_.get_now() - (is_still_busy ? last : previous).time;
+  return duration - unconfirmed_time > kPolicy.serving_window + kPolicy.slow_confirmation_time;
 }
 
 // Idle holders keep their last rates, although their disks may have become as slow since. So only
@@ -121,12 +132,20 @@ bool ServingMonitor::is_slower_than_most(const Holder& holder,
       context_.get_now() - start_time > kPolicy.widespread_fault_timeout) {
     return true;
   }
-  const size_t faster_count = std::ranges::count_if(holder_indexes, [&](WorkerIndex index) {
+  size_t comparable_count = 0;
+  size_t faster_count = 0;
+  for (const WorkerIndex index : holder_indexes) {
     const Holder& other = get_holder(index);
-    return other.last_serving_time > start_time &&
-           other.rate > holder.rate * kPolicy.slow_rate_factor;
-  });
-  return 2 * faster_count >= holder_indexes.size();
+    if (reads_store(holder) && !reads_store(other)) continue;
+    ++comparable_count;
+    faster_count +=
+        other.last_serving_time > start_time && other.rate > holder.rate * kPolicy.slow_rate_factor;
+  }
+  return 2 * faster_count >= comparable_count;
+}
+
+bool ServingMonitor::reads_store(const Holder& holder) const {
+  return context_.get_now() - holder.store_read_time <= kPolicy.max_tick_gap;
 }
 
 // A probe is late after serving_window, so this is as long as it takes to be found slow.

@@ -28,6 +28,11 @@ class ServingMonitor {
                             const std::vector<WorkerIndex>& holder_indexes);
   // The holder has delivered nothing since `start_time`. It becomes stalled, or else slow.
   void report_delay(WorkerIndex index, Instant start_time, bool is_stall);
+  // Call at each tick while the holder serves runs from run storage. It has the speed of the store,
+  // so it is compared only with other such holders.
+  void record_store_reads(WorkerIndex index) {
+    if (holders_.contains(index)) holders_.at(index).store_read_time = context_.get_now();
+  }
   // Some holder has read its disk.
   void record_delivery() { unconfirmed_stall_time_.reset(); }
 
@@ -72,6 +77,7 @@ class ServingMonitor {
     Instant last_serving_time;   // Of the last heartbeat with more served bytes.
     Instant last_normal_rate_time;  // When it was last not far slower than the others.
     Instant last_comparison_time;
+    Instant store_read_time;
     uint64_t last_normal_rate_bytes = 0;  // Served until then.
     double used_bytes = 0;                // Of its scratch.
     // Of the runs that it stored while serving, what a disk of the median rate has yet to write.
@@ -84,7 +90,9 @@ class ServingMonitor {
 
   const Holder& get_holder(WorkerIndex index) const;
   bool has_recent_heartbeat(const Holder& holder) const;
+  bool reads_store(const Holder& holder) const;
   bool is_probe_overdue(const Holder& holder) const;
+  bool is_slowness_confirmed(const Holder& holder, Duration duration) const;
   bool is_slower_than_most(const Holder& holder,
                            const std::vector<WorkerIndex>& holder_indexes) const;
   void mark_slow(Holder& holder, Slowness slowness);

@@ -70,6 +70,48 @@ TEST(SilenceTest, ShortSilenceIsALossUnderChurnUntilASuspectWorkerReturns) {
   EXPECT_GT(count_reruns_of_pause(2), 0);
 }
 
+// Returns the reruns that a pause of 1.4 s causes, after 4 of 20 workers were lost in the middle of
+// a job: two at first, and two `loss_interval` later.
+uint64_t count_reruns_of_pause_after_losses(Duration loss_interval,
+                                            const std::string& run_storage_url) {
+  Scenario scenario(20, 2, 100, SIZE_MAX, proto::REDUCE, run_storage_url);
+  scenario.run_for(28s);
+  for (const size_t index : {16, 17}) scenario.kill_worker(index);
+  scenario.run_for(loss_interval);
+  for (const size_t index : {18, 19}) scenario.kill_worker(index);
+  scenario.run_for(3s);
+  EXPECT_EQ(scenario.count_events("runs_uploaded"), 0);
+  const uint64_t previous_count = scenario.count_map_reruns();
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(1400ms);
+  return scenario.count_map_reruns() - previous_count;
+}
+
+TEST(SilenceTest, ShortSilenceIsALossAtARateThatTakesHalfOfAllWorkersButNeedsNoUploads) {
+  EXPECT_GT(count_reruns_of_pause_after_losses(2s, "/runs"), 0);
+  EXPECT_EQ(count_reruns_of_pause_after_losses(2s, ""), 0);
+  EXPECT_EQ(count_reruns_of_pause_after_losses(0s, "/runs"), 0);
+  EXPECT_EQ(count_reruns_of_pause_after_losses(30s, "/runs"), 0);
+}
+
+TEST(SilenceTest, HolderServesItsStoredRunsAgainAfterALateHeartbeat) {
+  Scenario scenario(20, 2, 1000, SIZE_MAX, proto::REDUCE, /*run_storage_url=*/"/runs");
+  scenario.answers_run_storage_requests = true;
+  for (size_t index = 10; index < 20; ++index) {
+    scenario.kill_worker(index);
+    scenario.run_for(500ms);
+  }
+  scenario.run_for(10s);
+  ASSERT_EQ(scenario.first_holders.at(0), 0);
+  scenario.workers[0].is_silent = true;
+  for (int count = 0; count < 20 && scenario.first_holders.at(0) == 0; ++count)
+    scenario.run_for(50ms);
+  ASSERT_NE(scenario.first_holders.at(0), 0);
+  scenario.workers[0].is_silent = false;
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.first_holders.at(0), 0);
+}
+
 TEST(SilenceTest, OneMessageEveryFewSecondsDoesNotEndASilence) {
   Scenario scenario(4, 10);
   scenario.workers[0].heartbeat_interval = 5s;
@@ -426,6 +468,26 @@ TEST(ServingTest, SaturatedHolderIsSlowOnlyIfFarBelowTheMedianRate) {
   }
 }
 
+TEST(ServingTest, HoldersThatReadRunStorageAreComparedOnlyWithEachOther) {
+  constexpr uint32_t kRunsPerWorker = 5;
+  Scenario scenario(20, kRunsPerWorker, 1000, SIZE_MAX, proto::REDUCE, /*run_storage_url=*/"/runs");
+  scenario.answers_run_storage_requests = true;
+  scenario.drain_worker(0);
+  scenario.run_for(5s);
+  for (uint32_t run_id = 0; run_id < kRunsPerWorker; ++run_id) {
+    ASSERT_NE(scenario.first_holders.at(run_id), 0);
+    ScenarioWorker& holder = scenario.workers[scenario.first_holders.at(run_id)];
+    holder.busy_fraction = 1;
+    holder.serving_rate /= 20;
+  }
+  scenario.run_for(30s);
+  EXPECT_EQ(scenario.count_events("worker_avoided"), 0);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.workers[scenario.first_holders.at(0)].serving_rate /= 20;
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_events("worker_avoided"), 1);
+}
+
 TEST(ServingTest, LowRateWithoutSaturationIsNotSlow) {
   Scenario scenario(20);
   scenario.workers[0].serving_rate /= 100;
@@ -627,6 +689,20 @@ TEST(ServingTest, LateQueryMakesAHolderSlowOnlyAfterAsLongAStallAndBesideAnother
     EXPECT_FALSE(serving.is_late(0));
     report_delay_for(2s);
     EXPECT_EQ(serving.is_late(0), worker_indexes.size() > 1);
+  }
+}
+
+TEST(ServingTest, StallThatEndsBeforeItsConfirmationMovesNoRun) {
+  for (Duration delay{}; delay < kPolicy.heartbeat_interval; delay += kPolicy.tick_interval) {
+    Scenario scenario(20);
+    scenario.run_for(delay);
+    const ScenarioWorker healthy = scenario.workers[0];
+    stall_disk(scenario.workers[0]);
+    scenario.run_for(4600ms);
+    scenario.workers[0].busy_fraction = healthy.busy_fraction;
+    scenario.workers[0].serving_rate = healthy.serving_rate;
+    scenario.run_for(5s);
+    EXPECT_EQ(scenario.count_events("worker_avoided"), 0) << "delay_ms=" << delay.count();
   }
 }
 

@@ -18,29 +18,41 @@ constexpr ptrdiff_t kMinConfirmedLossCount = 4;
 
 }  // namespace
 
-void LossForecast::record_worker(Instant now, WorkerIndex index, bool is_lost) {
+void LossForecast::record_worker(Instant now, const proto::JobRecord& job, WorkerIndex index,
+                                 bool is_lost) {
   if (is_lost) {
-    loss_times_.try_emplace(index, now);
+    losses_.try_emplace(index, Loss{now, compute_job_progress(job)});
   } else {
-    loss_times_.erase(index);
+    losses_.erase(index);
   }
 }
 
-bool LossForecast::expects_heavy_loss(const proto::JobRecord& job, const Cluster& cluster) const {
-  if (loss_times_.empty()) return false;
-  const auto [first, last] =
-      std::ranges::minmax_element(loss_times_, {}, [](const auto& entry) { return entry.second; });
-  if (last->second - first->second < kMinLossInterval) return false;
+LossForecast::Outlook LossForecast::compute_outlook(const proto::JobRecord& job,
+                                                    const Cluster& cluster) const {
+  if (losses_.empty()) return {};
+  const Loss& first = std::ranges::min_element(losses_, {}, [](const auto& entry) {
+                        return entry.second.time;
+                      })->second;
+  const double later_count = std::ranges::count_if(losses_, [&](const auto& entry) {
+    return entry.second.time - first.time >= kMinLossInterval;
+  });
+  if (later_count == 0) return {};
   const double progress = std::max(compute_job_progress(job), kMinProgress);
-  const size_t present_count =
+  const double lost_count = losses_.size();
+  const double present_count =
       std::ranges::count_if(cluster.workers.get_workers(), [&](const Worker& worker) {
-        return worker.is_connected() && !loss_times_.contains(worker.index);
+        return worker.is_connected() && !losses_.contains(worker.index);
       });
-  return loss_times_.size() * (1 - progress) / progress >= kHeavyLossFraction * present_count;
+  // Both are losses in a whole job. A wave of preemptions may begin at any time.
+  const double mean_rate = lost_count / progress;
+  const double recent_rate = later_count / std::max(progress - first.progress, kMinProgress);
+  const double total_count = lost_count + std::max(mean_rate, recent_rate) * (1 - progress);
+  return {.has_high_rate = total_count >= kHeavyLossFraction * (lost_count + present_count),
+          .favors_uploads = mean_rate * (1 - progress) >= kHeavyLossFraction * present_count};
 }
 
 bool LossForecast::has_confirmed_losses(const Cluster& cluster) const {
-  return std::ranges::count_if(loss_times_, [&](const auto& entry) {
+  return std::ranges::count_if(losses_, [&](const auto& entry) {
            return cluster.health.get_health(entry.first).attempts == Availability::kLost;
          }) >= kMinConfirmedLossCount;
 }

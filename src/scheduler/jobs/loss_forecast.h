@@ -10,16 +10,25 @@ namespace rangesort::scheduler {
 class LossForecast {
  public:
   // A worker that returns or recovers has kept its runs, and no longer counts.
-  void record_worker(Instant now, WorkerIndex index, bool is_lost);
+  void record_worker(Instant now, const proto::JobRecord& job, WorkerIndex index, bool is_lost);
 
-  // Whether the job is expected to lose so many runs that it costs less to upload all.
-  bool expects_heavy_loss(const proto::JobRecord& job, const Cluster& cluster) const;
+  struct Outlook {
+    bool has_high_rate = false;  // It takes half of all workers, with those that are lost already.
+    bool favors_uploads =
+        false;  // It takes half of the others, so it costs less to upload all runs.
+  };
+  Outlook compute_outlook(const proto::JobRecord& job, const Cluster& cluster) const;
 
   // Whether several workers are lost, and not just suspect or draining.
   bool has_confirmed_losses(const Cluster& cluster) const;
 
  private:
-  std::map<WorkerIndex, Instant> loss_times_;
+  struct Loss {
+    Instant time;
+    double progress = 0;  // Of the job.
+  };
+
+  std::map<WorkerIndex, Loss> losses_;
 };
 
 }  // namespace rangesort::scheduler

@@ -180,6 +180,7 @@ size_t RunCatalog::add_stored_runs(
       min_keys_[{run.name(), holder.index}] = run.min_key();
     }
     ++used_count;
+    if (run.has_object()) store_readers_.insert(holder.index);
     indexes_by_run_[run.name()] = *index;
     runs_.add_copy(run.name(), holder.index);
   }

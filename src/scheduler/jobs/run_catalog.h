@@ -50,6 +50,8 @@ class RunCatalog {
   bool is_partial_copy(RunName name, WorkerIndex holder) const {
     return min_keys_.contains({name, holder});
   }
+  // Returns the workers that have held a run that is read from run storage.
+  const std::set<WorkerIndex>& get_store_readers() const { return store_readers_; }
   // Call after a range is revoked. Deletes the partial copies that lack records of it.
   void delete_insufficient_copies();
 
@@ -83,6 +85,7 @@ class RunCatalog {
   absl::flat_hash_map<RunName, uint32_t> indexes_by_run_;
   // Of partial copies, also of some that `runs_` no longer has.
   std::map<std::pair<RunName, WorkerIndex>, std::string> min_keys_;
+  std::set<WorkerIndex> store_readers_;
   std::set<uint32_t> changed_indexes_;
   uint32_t unmapped_count_ = 0;
   uint32_t estimated_count_ = 0;

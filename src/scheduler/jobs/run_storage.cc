@@ -119,9 +119,11 @@ void RunStorage::update_run(RunName name) {
     return;
   }
   const std::vector<WorkerIndex>& holders = runs_.get_holders(name);
-  const auto healthy =
-      std::ranges::find_if(holders, std::bind_front(&RunStorage::is_healthy, this));
-  if (healthy == holders.end()) {
+  // A holder whose heartbeat was only late serves again, since a substitute must read the store.
+  const auto healthy = std::ranges::min_element(holders, {}, [&](WorkerIndex holder) {
+    return std::pair(!is_healthy(holder), substitutes_.contains({name, holder}));
+  });
+  if (healthy == holders.end() || !is_healthy(*healthy)) {
     has_unassigned_attachment_ |= attachments_.try_emplace(name).second;
     return;
   }
@@ -141,7 +143,7 @@ void RunStorage::mark_runs_changed(WorkerIndex index) {
 }
 
 void RunStorage::handle_worker_changed(const Worker& worker) {
-  losses_.record_worker(job_.context.get_now(), worker.index,
+  losses_.record_worker(job_.context.get_now(), job_.job, worker.index,
                         worker.draining || !job_.cluster.is_responsive(worker.index));
   if (worker.is_connected()) return;
   uploads_.erase(worker.index);
@@ -174,7 +176,8 @@ bool RunStorage::handle_report(const Worker& worker, const proto::RunStorageRepo
     return false;
   }
   if (report.error().empty()) {
-    attachments_.erase(name);
+    if (const auto entry = attachments_.extract(name); !entry || !entry.mapped().is_move)
+      substitutes_.insert({name, worker.index});
     google::protobuf::RepeatedPtrField<proto::StoredRun> runs;
     *runs.Add() = report.run();
     catalog_.add_stored_runs(worker, runs);
@@ -231,17 +234,22 @@ void RunStorage::handle_tick() {
   const proto::JobRecord& job = job_.job;
   if (!proto::has_run_storage(job) && job.run_objects().empty()) return;
   expire_requests();
-  const bool starts_uploads = !uploads_all_runs_ && proto::has_run_storage(job) &&
-                              losses_.expects_heavy_loss(job, job_.cluster);
+  const LossForecast::Outlook outlook = proto::has_run_storage(job) && !uploads_all_runs_
+                                            ? losses_.compute_outlook(job, job_.cluster)
+                                            : LossForecast::Outlook();
+  const bool starts_uploads = outlook.favors_uploads;
   if (starts_uploads) {
     uploads_all_runs_ = true;
     job_.context.record_event(job, "runs_uploaded",
                               "workers keep being lost, so all runs are copied to run_storage=" +
                                   job.request().run_storage_url());
   }
-  if (uploads_all_runs_ && losses_.has_confirmed_losses(job_.cluster)) {
+  has_high_loss_rate_ |= outlook.has_high_rate;
+  if (has_high_loss_rate_ && losses_.has_confirmed_losses(job_.cluster)) {
     job_.cluster.health.expect_losses();
   }
+  for (const WorkerIndex index : catalog_.get_store_readers())
+    job_.cluster.health.get_serving().record_store_reads(index);
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (!worker.is_connected()) continue;
     // An attachment costs one request, so it does not wait until a silent holder is suspect.

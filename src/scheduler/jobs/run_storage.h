@@ -74,8 +74,11 @@ class RunStorage {
   RunTable& runs_;
   RunCatalog& catalog_;
   LossForecast losses_;
+  bool has_high_loss_rate_ = false;
   bool uploads_all_runs_ = false;
   std::map<RunName, Attachment> attachments_;
+  // The attachments that were made for lack of a healthy holder.
+  std::set<std::pair<RunName, WorkerIndex>> substitutes_;
   bool has_unassigned_attachment_ = false;
   std::map<WorkerIndex, Uploads> uploads_;
   std::map<WorkerIndex, Instant> retry_times_;  // Of the workers whose last request has failed.
