@@ -1,18 +1,26 @@
 # Bug 808: standby that cannot take over is healthy
 
-State: open
+State: fixed
 
 Class: broken promise
 
-Cause: Alerts
-
-Known issue: A standby whose `--cluster-id` differs from the state's answers `/healthz` with 200 and logs no warning, but cannot take over.
-
 Found in release 2.0 by the model tester "operator".
+
+## Symptom
+
+A standby whose `--cluster-id` differs from the state's answered `/healthz` with 200 and logged no warning, but could not take over.
 
 ## Cause
 
-`StateLog::read_new_segments` (`src/state_log/state_log.cc`) discards the error of that check. By reading, the read errors of `LogDriver::watch_leader` do not reach `report_error` either.
+`StateLog::read_new_segments` discarded the error of that check, and a standby's read errors were only logged.
+
+## Fix
+
+Each poll sets `LogProgress::standby_error` to either error. It is logged, and shown by `/healthz`, the status API and `state_log_blocked`. Clients are not warned, since the leader may be healthy.
+
+## Cost
+
+None.
 
 ## Tests
 

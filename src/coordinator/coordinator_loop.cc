@@ -73,7 +73,7 @@ std::optional<monitoring::ClusterSnapshot> CoordinatorLoop::request_snapshot(
 
 monitoring::ClusterSnapshot CoordinatorLoop::make_snapshot(const monitoring::SnapshotQuery& query) {
   monitoring::ClusterSnapshot snapshot{.unix_ms = get_scheduler_time_ms(get_steady_time()),
-                                       .log_error = log_error_};
+                                       .log_error = log_error_.ok() ? standby_error_ : log_error_};
   if (!leader_) return snapshot;
   const scheduler::Scheduler& scheduler = leader_->get_scheduler();
   snapshot.epoch = leader_->get_epoch();
@@ -114,6 +114,7 @@ Status CoordinatorLoop::follow_log() {
   RS_RETURN_IF_ERROR(progress.fatal_error);
   if (options_.observer != nullptr) options_.observer->observe_log_progress(progress);
   log_error_ = progress.append_error;
+  standby_error_ = progress.standby_error;
   if (leader_ && leader_->get_epoch() != progress.epoch) {
     leader_.reset();
     for (const auto& [session_id, role] : sessions_) server_->close_session(session_id);

@@ -72,6 +72,7 @@ class CoordinatorLoop {
   SteadyTime next_interim_reply_time_ = start_time_;
   bool is_stop_requested_ = false;
   Status log_error_;
+  Status standby_error_;  // Only for monitoring: it delays no client's job.
 
   EventQueue events_;
   BackgroundThreads threads_;

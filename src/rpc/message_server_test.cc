@@ -310,5 +310,14 @@ TEST(MessageConnectionTest, TimesOutWhenServerDoesNotAnswer) {
   EXPECT_EQ(connection.status().code(), StatusCode::kUnavailable);
 }
 
+TEST(MessageConnectionTest, AcceptedConnectionGetsTheExtraHandshakeTime) {
+  const FileDescriptor listener =
+      net::open_listening_socket(net::resolve_address({"127.0.0.1", 0})->front()).value();
+  const auto connection = MessageConnection::connect(
+      net::get_socket_address(listener.get()), *net::ClusterSecret::create("0123456789abcdef"),
+      net::PeerRole::kWorker, 1000ms, /*extra_handshake_time=*/30ms);
+  EXPECT_TRUE(get_message(connection.status()).ends_with("no handshake within timeout_ms=1030"));
+}
+
 }  // namespace
 }  // namespace rangesort::rpc

@@ -165,10 +165,14 @@ Status LogDriver::watch_leader(bool has_read_log) {
     const Result<bool> has_advanced = log_.read_new_segments();
     const Status& error = has_advanced.status();
     if (is_fatal(error) || (!error.ok() && !has_read_log && !is_transient(error))) return error;
-    if (!error.ok() && previous_error.ok()) {
-      log_warning("state log read failed, retrying: {}", get_message(error));
+    const Status standby_error = error.ok() ? log_.get_directory_error() : error;
+    if (!standby_error.ok() && previous_error.ok()) {
+      log_warning("state log read failed, retrying: {}", get_message(standby_error));
     }
-    previous_error = error;
+    if (std::exchange(previous_error, standby_error) != standby_error) {
+      const MutexLock lock(&mutex_);
+      progress_.standby_error = standby_error;
+    }
     if (has_advanced.value_or(false)) report_error({});
     has_read_log = has_read_log || error.ok();
     // The successor may put some of the fenced records in other segments.

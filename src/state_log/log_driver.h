@@ -41,6 +41,7 @@ struct LogProgress {
   uint64_t durable_sequence = 0;     // The number of this epoch's records that are durable.
   uint64_t confirmation = 0;         // See request_confirmation.
   Status append_error;               // Why the current append or takeover is late, if it is.
+  Status standby_error;              // Why the standby could not take over now.
   Status fatal_error;                // The driver has stopped.
 };
 

@@ -169,8 +169,9 @@ Result<bool> StateLog::read_new_segments() {
   const uint64_t old_checksum = head_.previous_checksum();
   RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/false));
   if (options_.open_directory && cluster_id_.empty() && has_seen_log_) {
-    cluster_id_ =
-        options_.open_directory(Access::kRead).value_or("");  // A takeover reports errors.
+    const Result<std::string> cluster_id = options_.open_directory(Access::kRead);
+    cluster_id_ = cluster_id.value_or("");
+    directory_error_ = storage::ignore_not_found(cluster_id.status());  // A takeover creates it.
   }
   return head_.previous_checksum() != old_checksum;
 }

@@ -108,6 +108,9 @@ class StateLog {
   // Returns the size of the largest segment that was replayed or confirmed since the last call.
   uint64_t take_largest_segment_bytes() { return std::exchange(largest_segment_bytes_, 0); }
 
+  // Returns why a takeover could not open the directory, as of the last read_new_segments.
+  Status get_directory_error() const { return cluster_id_.empty() ? directory_error_ : Status(); }
+
   // As of the last takeover.
   const std::string& get_cluster_id() const { return cluster_id_; }
 
@@ -146,6 +149,7 @@ class StateLog {
   std::string directory_url_;
   StateLogOptions options_;
   std::string cluster_id_;
+  Status directory_error_;
   proto::LogSegment head_;  // A snapshot at the last segment.
   uint64_t snapshot_number_ = 0;
   uint64_t snapshot_bytes_ = 0;  // Of the last that this object has encoded.
