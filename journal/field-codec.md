@@ -33,7 +33,7 @@ stored percentage, and the s/GB to encode and to decode. `telemetry-files` was n
 | `sorted` | 14.0; 0.62, 0.28 | 7.6; 0.28, 0.20 | 6.9; 0.35, 0.29 | 19.3 | |
 
 In the main job (20 GB, 32 Zen 3 cores, `perf`, three alternating runs) the codec went from 0.88 to 0.72
-s/GB, and the shuffle from 18.2% to 14.9% of the input. LZ4 remains for rows and free text.
+s/GB, and the shuffle from 18.2% to 14.9% of the input. LZ4 remains for free text; rows later got [their own codec](row-codec.md).
 
 - A plan from the blocks of a hot key doubled the size of the others (`giant-shipper`: 30% against
   15%). A plan is therefore replaced when the stored fraction grows by half, and not when it falls.

@@ -1,7 +1,7 @@
 // The input serves as records to encode, and as a block to decode, with its checksum corrected.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "run/block_codec.h"
+#include "run/block_encoder.h"
 #include "sort/byte_hash.h"
 
 using namespace rangesort;
@@ -16,7 +16,12 @@ Bytes workspace(run::kCodecWorkspaceBytes + run::kMaxBlockRecordBytes);
 Bytes read_slice(std::span<const std::byte> block, uint32_t record_size) {
   run::BlockReader reader = run::BlockReader::open(block, record_size, {}, workspace).value();
   const uint64_t end_ordinal = reader.get_header().record_count;
-  const uint64_t begin_ordinal = end_ordinal / 2;
+  uint64_t begin_ordinal = end_ordinal / 2;
+  if (reader.get_header().codec == run::BlockCodec::kRows) {
+    const std::vector<uint16_t> offsets = reader.list_row_offsets();
+    begin_ordinal = offsets[offsets.size() / 2];
+    reader.read_row_key(begin_ordinal);
+  }
   Bytes records((end_ordinal - begin_ordinal) * record_size);
   Bytes slice(run::kBlockHeaderBytes + records.size());
   reader.write_slice(begin_ordinal, end_ordinal, slice);
@@ -39,6 +44,16 @@ void check_round_trip(std::span<const std::byte> records, uint32_t record_size,
   RS_CHECK(std::ranges::equal(decoded, records));
   const Bytes slice = read_slice(block, record_size);
   RS_CHECK(std::ranges::equal(slice, records.last(slice.size())));
+}
+
+// Uses BlockCodec::kRows if the input is rows.
+void check_row_round_trip(std::span<const std::byte> rows) {
+  Bytes block(run::kMaxBlockBytes);
+  run::BlockEncoder(/*record_size=*/0, run::BlockCodec::kFast, workspace,
+                    /*stored_byte_cost=*/100)
+      .encode_records(rows, {}, block);
+  const Bytes slice = read_slice(block, 1);
+  RS_CHECK(std::ranges::equal(slice, rows.last(slice.size())));
 }
 
 void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t record_size) {
@@ -65,6 +80,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Bytes bytes = input.ConsumeBytes<std::byte>(run::kMaxBlockRecordBytes);
   decode_with_valid_checksum(bytes, record_size);
   if (bytes.size() < record_size) return 0;
+  if (record_size == 1) check_row_round_trip(bytes);
   for (const run::BlockCodec codec : {run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
     check_round_trip(std::span(bytes).first(bytes.size() / record_size * record_size), record_size,
                      codec, part_index);
