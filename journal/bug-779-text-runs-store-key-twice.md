@@ -16,10 +16,12 @@ A row has a header, the normalized key, the record and a source. The field codec
 
 The [row codec](row-codec.md) pads the fields of a block to fixed widths for the field codec, and stores rules for the keys instead of the keys. A sample of that night takes 0.19 of its text instead of 0.51.
 
+Runs that stay in the memory of one machine, with scratch of twice their size, are still not compressed at all, which is faster there.
+
 ## Cost
 
 Format: run blocks have a fourth codec. Scratch runs of 2.0 stay readable. Each run that is being written takes about 100 KiB more heap.
 
 ## Tests
 
-`RowCodecTest` in `src/run/row_codec_test.cc`, and `test_runs_store_fields_without_their_keys` in `tests/integration/test_text_formats.py`.
+`RowCodecTest` in `src/run/row_codec_test.cc`, and `test_runs_store_fields_without_their_keys` and `test_compressed_runs_store_a_random_key_once` in `tests/integration/test_text_formats.py`.

@@ -45,8 +45,11 @@ link. Setting `SO_RCVLOWAT` and resetting it enlarges the buffer without either 
 and a reducer's active requests still bound the bytes in flight.
 
 With an MTU of 9,000, a model of this exchange repeated 2.6% of its bytes before and 0.4% after. The gain is
-therefore mostly one of large packets. In the VMs' tunnels, acknowledgments are also late for other reasons, which
-namespaces do not show.
+therefore mostly one of large packets.
+
+**No gain has been shown on VMs.** There, [turning the probes off](reduce-on-vms.md#retransmissions) changed neither
+bytes nor time: 1,400 segments are a few percent of a host's traffic at most. So the guess that they explain the 19 GB
+was wrong. The change stays for its fifth fewer packets, at two system calls for each chunk and connection.
 
 ## What stands in the way
 

@@ -197,6 +197,18 @@ def test_long_second_field_does_not_unbalance_a_hot_first_field(cluster, storage
     assert max(entry["record_count"] for entry in check_text_output(job)["ranges"]) < 1.2 * 2500
 
 
+def test_compressed_runs_store_a_random_key_once(cluster, storage):
+    generator = random.Random(1)
+    records = [b"%s,1\n" % generator.randbytes(20).hex().encode() for _ in range(200_000)]
+    content = b"key,value\n" + b"".join(records)
+    storage.write_file("input/a.csv", content)
+    job = TextJob(storage, sorted(records), b"key,value\n", options=("--key", "key"))
+    cluster.start(1, "--scratch-limit", 19 * len(content) // 10)
+    status = cluster.run_job(job)
+    check_text_output(job)
+    assert status["shuffle_bytes"] < 0.85 * len(content)
+
+
 @pytest.mark.parametrize("range_count", [1, 300])
 @pytest.mark.parametrize("template", [b'%s,%d,depot-%d,"%s"\n',
                                       b'{"id":"%s","time":%d,"depot":%d,"note":"%s"}\n'])

@@ -1,7 +1,6 @@
 """Bounds and messages that text input breaks."""
 
 import json
-import random
 
 from support.known_bug import check_disabled_unit_test, expect_bug, mark_known_bug
 from support.peak_memory import measure_peak_rss_bytes
@@ -32,15 +31,6 @@ def test_advice_for_one_bad_record_names_its_limit(cluster):
     status, messages = sort_csv(cluster, [*rows, b"x,1\n"], "--key", "key:int", expected_status=1)
     with expect_bug():
         assert "--max-bad-records" in messages + json.dumps(status)
-
-
-@mark_known_bug(779)
-def test_runs_store_a_text_key_once(cluster):
-    generator = random.Random(1)
-    rows = [b"%s,1\n" % generator.randbytes(20).hex().encode() for _ in range(200_000)]
-    status, _ = sort_csv(cluster, rows, "--key", "key")
-    with expect_bug():
-        assert status["shuffle_bytes"] < 1.2 * status["input_bytes"]
 
 
 @mark_known_bug(706)
