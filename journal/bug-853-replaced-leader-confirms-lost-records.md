@@ -12,7 +12,7 @@ The leader's host is cut off, with its MinIO server, while a PUT of the log wait
 
 ## Cause
 
-The server regains its locks before its read quorum, and then ignores `If-None-Match`: 2 of 40 waiting PUTs replaced an object after a cut of 40 s, with MinIO's default timeouts. The PUT replaces the successor's epoch segment. A replay restores that segment from the next one's checksum, so it drops the records that the old leader has confirmed.
+The server regains its locks before its read quorum, and then ignores `If-None-Match`: 5 of 120 waiting PUTs replaced an object after a cut of 40 s, with MinIO's default timeouts. The PUT replaces the successor's epoch segment. A replay restores that segment from the next one's checksum, so it drops the records that the old leader has confirmed.
 
 ## Fix
 

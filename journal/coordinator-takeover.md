@@ -54,6 +54,28 @@ The cost: if workers died with the leader, their maps rerun 6 s after the takeov
 Reducers' reports could end that wait, but the new leader does not know which runs an absent worker
 held, so it could not tell them from those of workers that are merely late.
 
+## The leader and eight hosts
+
+Release 2.0 on 128 VMs, from the standby's requests and log. Seconds after the fault:
+
+| Step | Ends at | Change | Gain, calculated |
+|---|---|---|---|
+| Twelve polls | 3.2 | A slow poll counts with its duration. It was rounded down, so polls of 0.49 s took 6 s. | None here; up to 3 s |
+| 11 serial requests | 3.7 | A standby probes the store when it starts, and reads the marker once: 6 requests | 0.2 s; 1 s at 0.2 s each |
+| 936 workers arrive | 7.1 | The successor accepted one connection for each round of an event loop that was sending each arrival its job. Handshakes expired after 1 s, and those workers tried the dead address for another. It now accepts all that wait, and an accepted connection gets 3 s. | 1 to 2 s |
+| The 64 others count as lost | 9.8 | Once 90% are back, the wait is 2.5 s from the election and 1.25 s from the last arrival, and their loss need not be logged first. | 2 s more |
+
+The first guess was that the requests mattered, and that dropping the fixed 6 s would gain 3.5 s. The trace showed 0.6 s of
+requests, and arrivals that lasted so long that their 2.5 s alone would have ended at 9.6 s.
+
+The cost: a worker that is paused for 2.5 to 6 s just at a takeover, in a cluster of ten or more, counts as lost. Its reruns
+start, and its runs are adopted when it returns. The simulator's loss monitor has that rule too.
+
+A standby also yields if it finds a new segment during its takeover, so a leader whose write was only late keeps its workers.
+
+What stands in the way: 3 s until the standby acts, and 3 to 4 s until the workers leave the silent leader. Workers that kept
+a connection to each standby could be told of the election, and would need no handshake then. That was not built.
+
 ## Slow writes and missing files
 
 As of release 2.0; from `docs/storage.md`.
