@@ -18,6 +18,8 @@ On S3, a job that was stopped before its manifest, and one whose manifest a user
 
 The two histories are equal, but a fix need not separate them. Left to try: an abort keeps the range files of a job that has decided to commit, and `vacuum` deletes them after the retention. A manifest that returns in that time then still has its files.
 
+The first half of that was then built: the cleanup kept a decision's files. The bug's test passed, and five tests of `test_dataset_job_cleanup.py` failed, since each such abort leaked an output. It was undone. The second half needs a record of aborted jobs in the log, and was not built. It would protect little: the next sync publishes the same files under the same name, after which the moved manifest cannot return.
+
 ## Tests
 
 - `test_abort_keeps_the_files_of_a_moved_manifest` in `tests/known_bugs/test_known_transactions.py`

@@ -21,6 +21,7 @@ Found in release 2.0 by the model tester "dataset-leads". It is what release 2.0
 | Any source of the night is absent, as release 1.3 reported | Every late file of an archived night needs an operator. |
 | A source is absent, and one that was sorted with it is still listed | Built. It held back ordinary late files in the tests of one archived depot, of an excluded file, and of files that are deleted one by one. |
 | The same, in one directory and with an equal record count | Kept. A depot with batches of one size gets a false report after it deletes a single file. |
+| The same, in one directory and with any record count | Built again, and rejected. Of 591 tests, three failed: a simulated month whose files are archived one by one then needed an operator for ordinary late files. It also misses a night's only file. |
 | The new name contains the old one | Kept. `a-late.dat` in a night whose `a.dat` is archived is a false report. |
 
 ## What no program can tell apart
@@ -29,7 +30,7 @@ A night had only `a.dat`. Now it has only `b.dat`, which shares no record with i
 
 ## Independent review
 
-The pair is valid: no evidence separates an archived file from one that is corrected in every record. Reporting both is safe, and release 1.3 did, so this is a choice of default. Left to try: report them under `--changed-files replace`, whose user expects corrections.
+The pair is valid: no evidence separates an archived file from one that is corrected in every record. Reporting both is safe, and release 1.3 did, so this is a choice of default. It proposed to report them under `--changed-files replace`. That was not built: a schedule may have the option for good, as `bench/month.py` does, and each late file of an archived night would then wait for an operator.
 
 ## Tests
 

@@ -17,6 +17,7 @@
 #include "input/duplicate_files.h"
 #include "input/file_digest.h"
 #include "input/input_listing.h"
+#include "input/readable_head.h"
 #include "input/size_estimate.h"
 #include "input/uncovered_directories.h"
 #include "output/checksum_staging.h"
@@ -377,8 +378,15 @@ OutputResult publish_output(storage::OutputStorage& storage,
                             const scheduler::OutputOperation& operation,
                             const std::string& epoch_id, int64_t now_unix_ms) {
   const proto::JobRecord& job = operation.job;
+  // A map reports no head of a bad file. Without one, a merge only keeps a warning.
+  std::optional<proto::JobRecord> described;
+  if (!job.request().has_dataset() && !job.provenance().bad_files().empty()) {
+    input::add_readable_heads(job.request(), /*needs_versions=*/true,
+                              *described.emplace(job).mutable_provenance())
+        .IgnoreError();
+  }
   Result<storage::PublishRequest> request =
-      output::make_publish_request(storage, job, epoch_id, now_unix_ms);
+      output::make_publish_request(storage, described ? *described : job, epoch_id, now_unix_ms);
   if (!request.ok()) return {.status = request.status()};
   request->listing_expiry_time = operation.listing_expiry_time;
   request->permit = operation.permit;

@@ -76,20 +76,6 @@ void settle_bad_files(const proto::JobRequest& request, InputSelection& selectio
   }
 }
 
-// Lets a merge recognize the repairs. A dataset keeps this evidence in its log.
-Status add_readable_heads(const proto::JobRequest& request, proto::Provenance& provenance) {
-  constexpr int kMaxHeadCount = 1000;  // Bounds the job's record in the state log.
-  if (request.has_dataset()) return {};
-  const size_t count = std::min(provenance.bad_files_size(), kMaxHeadCount);
-  auto& files = *provenance.mutable_bad_files();
-  return run_in_parallel(count, kStorageConcurrency, [&](size_t index, size_t) -> Status {
-    proto::BadFile& file = files[static_cast<int>(index)];
-    RS_ASSIGN_OR_RETURN(const proto::ReadableHead head, read_readable_head(file.url(), request));
-    file.set_readable_head(head.SerializeAsString());
-    return {};
-  });
-}
-
 // A misspelled pattern would leave its files in the input without a notice.
 void report_unused_patterns(const proto::InputOptions& options, const InputSelection& selection,
                             InputListing& listing) {
@@ -268,7 +254,7 @@ Result<InputListing> check_selection(const proto::JobRequest& request,
   check_files(request, *context.job, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_provenance(request, selection, listing)));
   settle_bad_files(request, selection, listing);
-  RS_RETURN_IF_ERROR(add_readable_heads(request, listing.provenance));
+  RS_RETURN_IF_ERROR(add_readable_heads(request, /*needs_versions=*/false, listing.provenance));
   report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
   for (const ListedOutput& output : selection.outputs) {

@@ -1,5 +1,7 @@
 #include "input/readable_head.h"
 
+#include "base/file_version.h"
+#include "base/parallel.h"
 #include "input/content_stream.h"
 #include "input/file_names.h"
 #include "input/record_framing.h"
@@ -103,6 +105,25 @@ Result<proto::ReadableHead> read_readable_head(const std::string& url,
   proto::ReadableHead head;
   RS_RETURN_IF_ERROR(keep_outage(fill_head(url, request, head)));
   return head;
+}
+
+Status add_readable_heads(const proto::JobRequest& request, bool needs_versions,
+                          proto::Provenance& provenance) {
+  constexpr int kMaxHeadCount = 1000;  // Bounds the job's record in the state log.
+  if (request.has_dataset()) return {};
+  const size_t count = std::min(provenance.bad_files_size(), kMaxHeadCount);
+  auto& files = *provenance.mutable_bad_files();
+  return run_in_parallel(count, kStorageConcurrency, [&](size_t index, size_t) -> Status {
+    proto::BadFile& file = files[static_cast<int>(index)];
+    if (needs_versions && file.version().empty()) return {};
+    RS_ASSIGN_OR_RETURN(const proto::ReadableHead head, read_readable_head(file.url(), request));
+    if (needs_versions) {
+      const Result<proto::InputFile> present = storage::pin_file(file.url());
+      if (!present.ok() || present->version() != remove_change_time(file.version())) return {};
+    }
+    file.set_readable_head(head.SerializeAsString());
+    return {};
+  });
 }
 
 bool starts_with_head(const Hashes& hashes, const proto::ReadableHead& head) {

@@ -11,6 +11,12 @@ namespace rangesort::input {
 Result<proto::ReadableHead> read_readable_head(const std::string& url,
                                                const proto::JobRequest& request);
 
+// Gives the bad files of a standalone job their heads, by which a merge recognizes the repairs. A
+// dataset keeps this evidence in its log. `needs_versions` is for a call after the files' listing,
+// when the next delivery may have replaced one: only a file that has its recorded version counts.
+Status add_readable_heads(const proto::JobRequest& request, bool needs_versions,
+                          proto::Provenance& provenance);
+
 // Returns whether a file whose first records have `hashes` starts with most records of `head`.
 bool starts_with_head(const google::protobuf::RepeatedField<uint32_t>& hashes,
                       const proto::ReadableHead& head);

@@ -4,6 +4,7 @@ Only another output with exactly the listed version of a late file ends that rep
 has the repair of an omitted file.
 """
 
+import gzip
 import json
 import shutil
 
@@ -14,6 +15,7 @@ from support.checker import read_manifest
 from support.inputs import InputTree, read_input_list
 from support.outputs import get_output_url, serialize_manifest
 from support.reader_warnings import list_warnings
+from support.records import make_records
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -121,18 +123,25 @@ def test_no_file_of_the_same_name_hides_an_omitted_file(tree, bad_name, other_ou
 
 @pytest.mark.all_storages
 @pytest.mark.parametrize("name", ["inbox/b.dat", "inbox"])
-def test_only_the_repair_of_an_omitted_file_ends_its_warning(tree, name):
-    tree.write_files("inbox/a.dat", "inbox/b.dat")
-    content = tree.storage.read_file("inbox/b.dat")
-    tree.storage.write_file("inbox/b.dat", content[:len(content) // 2 + 1])
+@pytest.mark.parametrize("extension", ["", ".gz"], ids=["listing", "map"])
+def test_only_the_repair_of_an_omitted_file_ends_its_warning(tree, name, extension):
+    def make_content(seed):
+        content = make_records(5000, seed=seed).tobytes()
+        return gzip.compress(content) if extension else content
+
+    path, name = f"inbox/b.dat{extension}", name.replace("b.dat", f"b.dat{extension}")
+    omission = {"omitted_files": [f"b.dat{extension}"]}
+    tree.write_files("inbox/a.dat")
+    content = make_content(838)
+    tree.storage.write_file(path, content[:len(content) // 200 * 100 + 1])
     tree.sort(["inbox"], "night", ["inbox/a.dat"], ALLOW_BAD_FILE)
     merge_outputs(tree, ["night"], "week")
     tree.storage.delete_directory("inbox")
-    tree.write_files("inbox/b.dat")  # The next delivery.
-    assert merge_outputs(tree, ["week", name], "next")[1] == {"omitted_files": ["b.dat"]}
-    tree.storage.write_file("inbox/b.dat", b"")
-    assert merge_outputs(tree, ["week", name], "empty")[1] == {"omitted_files": ["b.dat"]}
-    tree.storage.write_file("inbox/b.dat", content)
+    tree.storage.write_file(path, make_content(840))  # The next delivery.
+    assert merge_outputs(tree, ["week", name], "next")[1] == omission
+    tree.storage.write_file(path, gzip.compress(b"") if extension else b"")
+    assert merge_outputs(tree, ["week", name], "empty")[1] == omission
+    tree.storage.write_file(path, content)
     assert merge_outputs(tree, ["week", name], "month")[1] == {}
     assert read_warnings(tree, "month") == ""
 

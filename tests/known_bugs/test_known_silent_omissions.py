@@ -28,12 +28,12 @@ def test_misspelt_later_key_field_of_a_small_file_drops_no_record(cluster, stora
 
 
 @mark_known_bug(838)
-def test_merge_with_the_repair_of_a_cut_gzip_file_has_no_warning(cluster, storage):
+def test_merge_with_the_repair_of_a_file_without_records_has_no_warning(cluster, storage):
     inputs = Dataset(cluster)
     options = ("--key", KEY, "--workers", 1)
     inputs.deliver_file("a.dat")
     content = gzip.compress(make_records(5000, seed=838).tobytes())
-    storage.write_file("scans/b.dat.gz", content[:len(content) // 2])
+    storage.write_file("scans/b.dat.gz", content[:20])
     night_url, merged_url = storage.get_url("night"), storage.get_url("merged")
     cluster.run_command("sort", "--input", storage.get_url("scans"), "--output", night_url,
                         "--max-bad-files", 1, *options)
