@@ -41,9 +41,11 @@ std::string KeyAlphabetBuilder::serialize_alphabet() const {
 }
 
 KeyInterpolator::KeyInterpolator(std::string_view alphabet)
-    : symbols_(std::min(alphabet.size() / kBitmapBytes, kMaxInterpolatedKeySize)) {
+    : symbols_(std::min(alphabet.size() / kBitmapBytes, kMaxInterpolatedKeySize)),
+      digits_(symbols_.size()) {
   for (size_t index = 0; index < symbols_.size(); ++index) {
     for (size_t byte = 0; byte < 256; ++byte) {
+      digits_[index][byte] = static_cast<uint8_t>(symbols_[index].size());
       if ((alphabet[index * kBitmapBytes + byte / 8] >> byte % 8 & 1) == 0) continue;
       symbols_[index].push_back(static_cast<uint8_t>(byte));
     }
@@ -57,9 +59,9 @@ KeyInterpolator::Digits KeyInterpolator::convert_to_digits(std::string_view key)
   for (size_t index = 0; index < std::min(key.size(), symbols_.size()); ++index) {
     const std::vector<uint8_t>& symbols = symbols_[index];
     const auto byte = static_cast<uint8_t>(key[index]);
-    const auto symbol = std::ranges::lower_bound(symbols, byte);
-    digits[index] = static_cast<int>(symbol - symbols.begin());
-    if (symbol == symbols.end() || *symbol != byte) break;
+    const uint8_t digit = digits_[index][byte];
+    digits[index] = digit;
+    if (digit == symbols.size() || symbols[digit] != byte) break;
   }
   return digits;
 }

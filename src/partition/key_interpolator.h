@@ -47,7 +47,9 @@ class KeyInterpolator {
 
   Digits convert_to_digits(std::string_view key) const;
 
-  std::vector<std::vector<uint8_t>> symbols_;  // By byte index; increasing, and never empty.
+  // Both are by byte index. The symbols are increasing, and never empty.
+  std::vector<std::vector<uint8_t>> symbols_;
+  std::vector<std::array<uint8_t, 256>> digits_;  // By byte: the number of smaller symbols.
 };
 
 }  // namespace rangesort::partition

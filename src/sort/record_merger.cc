@@ -68,6 +68,25 @@ class RecordKeyCoder {
   std::vector<KeyWord> columns_;
 };
 
+// The merge of one slice.
+class SliceCopier final : public TracingSource {
+ public:
+  SliceCopier(const RecordLayout& layout, MergeInput input)
+      : record_size_(layout.get_record_size()), records_(input.record, input.end) {}
+
+  Result<size_t> trace_records(std::span<std::byte> output, uint32_t* origins) override {
+    const size_t count = std::min(output.size(), records_.size()) / record_size_;
+    std::copy_n(records_.data(), count * record_size_, output.data());
+    records_ = records_.subspan(count * record_size_);
+    if (origins != nullptr) std::fill_n(origins, count, 0);
+    return count;
+  }
+
+ private:
+  const size_t record_size_;
+  std::span<const std::byte> records_;
+};
+
 class RecordMerger final : public TracingSource {
  public:
   RecordMerger(const RecordLayout& layout, std::vector<MergeInput> inputs, RefillFunction refill)
@@ -131,6 +150,7 @@ std::unique_ptr<TracingSource> make_record_merger(
     RS_CHECK(slice.size() % layout.get_record_size() == 0);
   }
   std::vector<MergeInput> inputs = make_merge_inputs(slices);
+  if (inputs.size() == 1) return std::make_unique<SliceCopier>(layout, inputs[0]);
   if (inputs.size() > get_max_tree_input_count(layout) &&
       workspace.size() >= inputs.size() * kMinBatchBytesPerInput) {
     return make_batch_merger(layout, slices, workspace);

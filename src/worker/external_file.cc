@@ -114,12 +114,10 @@ Status ExternalFile::read_units(uint64_t offset, std::span<std::byte> units,
 Status ExternalFile::fetch_metadata(uint64_t offset) const {
   if (!needs_metadata_.exchange(false)) return {};
   const uint64_t position = header_bytes_ + offset;
-  return describe_error(run_in_parallel(2, 2, [&](size_t index, size_t) {
-    return index == 0
-               ? reader_.locate_blocks(reader_.find_block(position)).status()
-               : reader_.read_block_entry(position / output::get_block_record_count(unit_size_))
-                     .status();
-  }));
+  const uint64_t block_index = position / output::get_block_record_count(unit_size_);
+  return describe_error(run_concurrently(
+      {[&] { return reader_.locate_blocks(reader_.find_block(position)).status(); },
+       [&] { return reader_.read_block_entry(block_index).status(); }}));
 }
 
 // Of text, it includes the row that has started before the blocks, and is unchecked.

@@ -17,8 +17,7 @@ using output::RecordInterval;
 constexpr uint64_t kFrameBufferBytes = 2 * kMaxBlockBytes;
 static_assert(partition::kExternalWorkspaceBytes >= kFrameBufferBytes + 2 * kMaxBlockBytes);
 
-// Evenly spaced keys need two or three. The search bisects after this many, or after one that has
-// not halved the distance between the cut and a bound.
+// Evenly spaced keys need two or three. After this many, the search only bisects.
 constexpr int kMaxInterpolatedProbeCount = 6;
 
 }  // namespace
@@ -89,83 +88,94 @@ Result<std::span<const std::byte>> ExternalFileSearch::load_block(uint64_t offse
   return loaded_bytes_.subspan((position - loaded_units_.begin) * file_.unit_size_);
 }
 
-// Returns an offset within the bounds, which are not empty.
-uint64_t ExternalFileSearch::choose_probe(const sort::Cut& cut, const Bounds& bounds,
-                                          bool interpolates) const {
-  const auto [begin, end] = bounds.offsets;
-  double fraction = 0.5;
-  if (interpolates) {
-    // A cut that was taken from this run has its own offset.
-    const uint64_t offset = cut.ordinal - file_.get_range().first_ordinal();
-    if (cut.run_id == file_.run_id_ && cut.ordinal > 0 && offset >= begin && offset <= end) {
-      return std::min(offset, end - 1);
-    }
-    const double distance = interpolator_.measure_distance(bounds.lower_key, bounds.upper_key);
-    if (distance > 0) {
-      fraction =
-          std::min(interpolator_.measure_distance(bounds.lower_key, cut.key) / distance, 1.0);
-    }
+// Returns where the cut is if the keys within the bounds are evenly spaced.
+std::optional<double> ExternalFileSearch::interpolate_offset(const sort::Cut& cut,
+                                                             const Bounds& bounds) const {
+  // A cut that was taken from this run has its own offset.
+  if (cut.run_id == file_.run_id_ && cut.ordinal > file_.get_range().first_ordinal()) {
+    return cut.ordinal - file_.get_range().first_ordinal();
   }
-  return std::min(begin + static_cast<uint64_t>(fraction * static_cast<double>(end - begin)),
-                  end - 1);
+  const double distance = interpolator_.measure_distance(bounds.lower_key, bounds.upper_key);
+  if (distance == 0) return std::nullopt;
+  return static_cast<double>(bounds.offsets.begin) +
+         interpolator_.measure_distance(bounds.lower_key, cut.key) / distance *
+             static_cast<double>(bounds.offsets.get_count());
 }
 
-// Moves at least one bound, by the records of the block of `probe_offset`.
-Status ExternalFileSearch::narrow_bounds(const sort::Cut& cut, uint64_t probe_offset,
-                                         Bounds& bounds) {
+// Returns where the cut is if the keys continue as in `probe`. Ids are often evenly spaced only
+// within clusters. The estimate for a cut in another cluster is then beyond the bounds.
+std::optional<double> ExternalFileSearch::extrapolate_offset(const sort::Cut& cut,
+                                                             const Bounds& probe) const {
+  const double distance = interpolator_.measure_distance(probe.lower_key, probe.upper_key);
+  if (distance == 0) return std::nullopt;
+  const double density = static_cast<double>(probe.offsets.get_count()) / distance;
+  return cut.key < probe.upper_key
+             ? static_cast<double>(probe.offsets.begin) -
+                   density * interpolator_.measure_distance(cut.key, probe.lower_key)
+             : static_cast<double>(probe.offsets.end) +
+                   density * interpolator_.measure_distance(probe.upper_key, cut.key);
+}
+
+// Moves at least one bound, by the records of the block of `probe_offset`. Unless the cut is among
+// those records, returns their offsets and their first and last key.
+Result<ExternalFileSearch::Bounds> ExternalFileSearch::narrow_bounds(const sort::Cut& cut,
+                                                                     uint64_t probe_offset,
+                                                                     Bounds& bounds) {
   RS_RETURN_IF_ERROR(file_.fetch_metadata(probe_offset));
   RS_ASSIGN_OR_RETURN(uint64_t start, find_first_record(probe_offset));
   start = std::max(start, bounds.offsets.begin);
   RS_ASSIGN_OR_RETURN(std::span<const std::byte> bytes, load_block(start));
   bytes = bytes.first(std::min(bytes.size(), (bounds.offsets.end - start) * file_.unit_size_));
+  Bounds probe = {{start, start}};
   uint64_t left_end = start;
-  bool has_right_record = false;
   if (file_.format_.is_text()) {
-    const auto is_left = [&](const sort::RowContent& row, uint64_t offset) {
-      has_right_record = !file_.is_left_of_cut(row, offset, cut);
-      (has_right_record ? bounds.upper_key : bounds.lower_key) = sort::truncate_key(row.key);
-      return !has_right_record;
+    const auto add_row = [&](const sort::RowContent& row, uint64_t offset) {
+      probe.offsets.end = offset + row.record.size();
+      probe.upper_key = sort::truncate_key(row.key);
+      if (offset == start) probe.lower_key = probe.upper_key;
+      if (left_end == offset && file_.is_left_of_cut(row, offset, cut)) {
+        left_end = probe.offsets.end;
+      }
+      return left_end == start || left_end == probe.offsets.end;
     };
-    RS_ASSIGN_OR_RETURN(left_end, file_.visit_rows(bytes, start, is_left));
+    RS_RETURN_IF_ERROR(file_.visit_rows(bytes, start, add_row).status());
   } else {
     const sort::RecordLayout& layout = file_.format_.get_layout();
+    probe = {{start, start + bytes.size() / file_.unit_size_},
+             layout.get_normalized_key(bytes.data()),
+             layout.get_normalized_key(bytes.last(file_.unit_size_).data())};
     left_end += file_.count_left_records(bytes, start, cut);
-    const size_t left_bytes = (left_end - start) * file_.unit_size_;
-    has_right_record = left_bytes < bytes.size();
-    if (has_right_record) bounds.upper_key = layout.get_normalized_key(&bytes[left_bytes]);
-    if (left_bytes > 0) {
-      bounds.lower_key = layout.get_normalized_key(&bytes[left_bytes - file_.unit_size_]);
-    }
   }
-  if (left_end == start && !has_right_record) {
+  if (probe.offsets.end == start) {
     return file_.make_corruption_error("a key sample is within a record");
   }
   if (left_end > start) bounds.offsets.begin = left_end;
-  if (has_right_record) bounds.offsets.end = left_end;
-  return {};
+  if (left_end < probe.offsets.end) bounds.offsets.end = left_end;
+  return probe;
 }
 
 Result<RecordInterval> ExternalFileSearch::locate_cut(const sort::Cut& cut, bool is_exact) {
   Bounds bounds = locate_by_samples(cut);
-  if (bounds.offsets.begin < previous_bounds_.offsets.begin) {
-    bounds.offsets.begin = previous_bounds_.offsets.begin;
-    bounds.offsets.end = std::max(bounds.offsets.end, bounds.offsets.begin);
-    bounds.lower_key = previous_bounds_.lower_key;
+  RecordInterval& offsets = bounds.offsets;
+  if (offsets.begin < min_cut_offset_) {
+    offsets = {min_cut_offset_, std::max(offsets.end, min_cut_offset_)};
+    bounds.lower_key = previous_cut_key_;
   }
-  const auto measure_distances = [&] {
-    return std::pair(interpolator_.measure_distance(bounds.lower_key, cut.key),
-                     interpolator_.measure_distance(cut.key, bounds.upper_key));
-  };
+  std::optional<double> estimate = interpolate_offset(cut, bounds);
   const uint64_t max_count = is_exact ? 0 : 2 * output::get_block_record_count(file_.unit_size_);
-  for (int remaining_count = kMaxInterpolatedProbeCount; bounds.offsets.get_count() > max_count;
-       --remaining_count) {
-    const auto [old_lower, old_upper] = measure_distances();
-    RS_RETURN_IF_ERROR(narrow_bounds(cut, choose_probe(cut, bounds, remaining_count > 0), bounds));
-    const auto [lower, upper] = measure_distances();
-    if (2 * lower >= old_lower && 2 * upper >= old_upper) remaining_count = 0;
+  for (int estimate_count = 0; offsets.get_count() > max_count;) {
+    uint64_t offset = offsets.begin + offsets.get_count() / 2;
+    if (estimate && *estimate >= static_cast<double>(offsets.begin) &&
+        *estimate <= static_cast<double>(offsets.end) &&
+        ++estimate_count <= kMaxInterpolatedProbeCount) {
+      offset = std::clamp(static_cast<uint64_t>(*estimate), offsets.begin, offsets.end - 1);
+    }
+    RS_ASSIGN_OR_RETURN(const Bounds probe, narrow_bounds(cut, offset, bounds));
+    estimate = extrapolate_offset(cut, probe);
   }
-  previous_bounds_ = std::move(bounds);
-  return previous_bounds_.offsets;
+  min_cut_offset_ = offsets.begin;
+  previous_cut_key_ = cut.key;
+  return offsets;
 }
 
 Result<std::string> ExternalFileSearch::read_key(uint64_t offset) {

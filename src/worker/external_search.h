@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -29,7 +30,7 @@ class ExternalFileSearch {
   Result<std::string> read_key(uint64_t offset);
 
  private:
-  // The offsets that enclose a cut, and the keys near them, which only guide the probes.
+  // Offsets of records, and the keys near them, which only guide the probes.
   struct Bounds {
     output::RecordInterval offsets;
     std::string lower_key;
@@ -37,8 +38,9 @@ class ExternalFileSearch {
   };
 
   Bounds locate_by_samples(const sort::Cut& cut) const;
-  uint64_t choose_probe(const sort::Cut& cut, const Bounds& bounds, bool interpolates) const;
-  Status narrow_bounds(const sort::Cut& cut, uint64_t probe_offset, Bounds& bounds);
+  std::optional<double> interpolate_offset(const sort::Cut& cut, const Bounds& bounds) const;
+  std::optional<double> extrapolate_offset(const sort::Cut& cut, const Bounds& probe) const;
+  Result<Bounds> narrow_bounds(const sort::Cut& cut, uint64_t probe_offset, Bounds& bounds);
   Result<uint64_t> find_first_record(uint64_t offset) const;
   Result<std::span<const std::byte>> load_block(uint64_t offset);
 
@@ -48,7 +50,8 @@ class ExternalFileSearch {
   proto::KeySamples samples_;
   output::RecordInterval loaded_units_;
   std::span<const std::byte> loaded_bytes_;
-  Bounds previous_bounds_;        // Of locate_cut.
+  uint64_t min_cut_offset_ = 0;
+  std::string previous_cut_key_;
   uint64_t last_row_offset_ = 0;  // Of read_key.
 };
 
