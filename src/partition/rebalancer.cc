@@ -17,7 +17,8 @@
 namespace rangesort::partition {
 namespace {
 
-constexpr uint64_t kMinSamplesPerGap = 64;
+// A gap gets at least the samples of one that is this many tolerances wide.
+constexpr uint64_t kMinTolerancesPerGap = 8;
 constexpr uint64_t kMaxSamplesPerTarget = 512;
 // Bounds one call of try_finish_round to about 0.1 s, so that the coordinator keeps responding.
 constexpr uint64_t kMaxSamplesPerCall = 200'000;
@@ -458,7 +459,8 @@ Rebalancer::RankedCut Rebalancer::find_nearest_cut(const std::vector<RankedCut>&
 }
 
 void Rebalancer::start_sample_round() {
-  const uint64_t max_count = std::max(parameters_.max_samples_per_round, kMinSamplesPerGap);
+  const uint64_t min_count = kMinTolerancesPerGap * parameters_.samples_per_tolerance;
+  const uint64_t max_count = std::max(parameters_.max_samples_per_round, min_count);
   std::vector<uint64_t> sample_counts;
   uint64_t min_total_count = 0;
   uint64_t total_count = 0;
@@ -466,14 +468,14 @@ void Rebalancer::start_sample_round() {
   for (const Gap& gap : gaps_) {
     cut_bytes += measure_cut(gap.lower->first) + measure_cut(gap.upper->first);
     const uint64_t size = gap.upper->second - gap.lower->second;
-    if ((min_total_count += std::min(size, kMinSamplesPerGap)) > max_count ||
+    if ((min_total_count += std::min(size, min_count)) > max_count ||
         (cut_bytes > parameters_.max_cut_bytes_per_round && !sample_counts.empty())) {
       break;
     }
     const uint64_t tolerance = std::ranges::min(gap.targets, {}, &Target::tolerance).tolerance;
     sample_counts.push_back(
-        std::min({std::max(size / (tolerance / 8 + 1), kMinSamplesPerGap), size,
-                  kMaxSamplesPerTarget * gap.targets.size(), kMaxSamplesPerCall}));
+        std::min({std::max(size / (tolerance / parameters_.samples_per_tolerance + 1), min_count),
+                  size, kMaxSamplesPerTarget * gap.targets.size(), kMaxSamplesPerCall}));
     total_count += sample_counts.back();
   }
   const uint64_t divisor = divide_rounding_up(total_count, max_count);
@@ -489,7 +491,7 @@ void Rebalancer::start_sample_round() {
     gap.interval_index = cuts.size();
     query_.add_sample_strides(
         divide_rounding_up(gap.upper->second - gap.lower->second,
-                           std::max(sample_counts[index] / divisor, kMinSamplesPerGap)));
+                           std::max(sample_counts[index] / divisor, min_count)));
     if (gap.upper->first != end_position_) cuts.push_back(gap.upper->first);
   }
   query_.mutable_sample_strides()->Resize(static_cast<int>(cuts.size() + 1), 0);

@@ -24,6 +24,8 @@ namespace rangesort::partition {
 // The balance limit is 1.1 times the mean for a mean of at least this many records per range.
 inline constexpr uint64_t kMinBalancedRecordCount = 10'000;
 
+inline constexpr uint64_t kSamplesPerTolerance = 8;
+
 // Returns the largest number of records that one of `range_count` ranges may hold.
 uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 
@@ -65,6 +67,8 @@ class Rebalancer {
     // Of rows whose keys have several fields. Otherwise a value is the truncated key.
     std::optional<sort::TypedKeyField> first_field;
     std::optional<sort::KeyGroups> groups;  // Of a job that drops duplicates.
+    // Fewer suffice for few runs, and save reads where runs have no index.
+    uint64_t samples_per_tolerance = kSamplesPerTolerance;
   };
 
   // `hints` are increasing cuts at which blocks of many runs end. There may be none.

@@ -35,6 +35,18 @@ TaskMemory choose_task_memory(const proto::Plan& plan) {
 
 }  // namespace
 
+uint64_t estimate_search_task_units(const Cluster& cluster,
+                                    std::span<const partition::ExternalRun> runs) {
+  uint64_t file_units = 1;
+  for (const partition::ExternalRun& run : runs) {
+    file_units = std::max(file_units, run.unit_count / run.get_file_count());
+  }
+  const uint64_t file_count = count_files(runs);
+  return std::min(
+      file_units * divide_rounding_up(file_count, choose_task_count(cluster, file_count, {})),
+      partition::sum_unit_counts(runs));
+}
+
 ExternalSearch::ExternalSearch(ExecutionContext& job, std::span<const partition::ExternalRun> runs,
                                partition::Rebalancer& rebalancer, uint32_t round_index)
     : job_(job),

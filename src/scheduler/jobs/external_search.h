@@ -11,6 +11,10 @@
 
 namespace rangesort::scheduler {
 
+// Returns about the largest part of the units of `runs` that one task searches.
+uint64_t estimate_search_task_units(const Cluster& cluster,
+                                    std::span<const partition::ExternalRun> runs);
+
 // Answers one round of a Rebalancer for the external runs. Their files are divided among tasks,
 // which any worker can run. It has ended once no task is required.
 class ExternalSearch final : public Stage {

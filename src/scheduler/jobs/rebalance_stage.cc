@@ -36,12 +36,30 @@ uint64_t compute_sample_bytes(const RunTable& runs, uint32_t run_count) {
                    kSampleBytesPerHolder * holder_count, kMaxSampleBytes});
 }
 
+// Search tasks supply samples as holders do, and the holders then supply only their share.
+uint64_t compute_merge_sample_bytes(const Cluster& cluster, const partition::RankedRuns& runs,
+                                    uint64_t holder_bytes) {
+  const auto unit_count = static_cast<double>(runs.unit_count);
+  const uint64_t mapped_count = runs.unit_count - partition::sum_unit_counts(runs.external_runs);
+  return static_cast<uint64_t>(std::min<double>(
+      {holder_bytes * unit_count / std::max<uint64_t>(mapped_count, 1),
+       kSampleBytesPerHolder * unit_count / estimate_search_task_units(cluster, runs.external_runs),
+       kMaxSampleBytes}));
+}
+
 // With the hints, this is all that rebalancing takes from the job.
 partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
                                                     const RunTable& runs, const proto::Plan& plan,
                                                     const partition::RankedRuns& ranked_runs) {
   const uint32_t run_count = ranked_runs.names.size();
-  const uint64_t sample_bytes = compute_sample_bytes(runs, run_count);
+  uint64_t sample_bytes = compute_sample_bytes(runs, run_count);
+  uint64_t samples_per_tolerance = partition::kSamplesPerTolerance;
+  if (!ranked_runs.external_runs.empty()) {
+    sample_bytes = compute_merge_sample_bytes(job.cluster, ranked_runs, sample_bytes);
+    // Each sample costs a read. These keep three standard errors within the tolerance.
+    samples_per_tolerance =
+        std::min<uint64_t>(std::ceil(3 * std::sqrt(run_count / 6.0)), samples_per_tolerance);
+  }
   const sort::RecordFormat& format = job.format;
   const uint64_t key_size =
       format.has_rows() ? std::min<uint64_t>(ranked_runs.max_key_bytes, sort::kMaxCutKeySize)
@@ -56,7 +74,8 @@ partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
           .max_cut_bytes_per_round = partition::get_max_cut_bytes(plan.slot_bytes()),
           .max_row_bytes = plan.max_row_bytes(),
           .first_field = job.first_field,
-          .groups = job.duplicate_rule ? std::optional(job.duplicate_rule->groups) : std::nullopt};
+          .groups = job.duplicate_rule ? std::optional(job.duplicate_rule->groups) : std::nullopt,
+          .samples_per_tolerance = samples_per_tolerance};
 }
 
 }  // namespace
