@@ -2,6 +2,8 @@
 
 A merge of nights mapped every range file again: it sorted sorted records, wrote them to scratch and shuffled them. Now a sorted output is an *external run*, which reducers read from durable storage.
 
+The reads and the search have [changed since](merge-speed.md).
+
 ## Decision
 
 - **An external run has a run id**, in input order among the runs of maps. Its ordinals are positions in the output. Cuts, stability, hot keys and mixed input then need no rule of their own.

@@ -1,5 +1,6 @@
 """What the tasks of an export request from an object store, and that they check all of it."""
 
+import functools
 import itertools
 import json
 import random
@@ -12,12 +13,13 @@ from support.checker import check_output
 from support.datasets import Dataset, check_sorted_content
 from support.merges import (create_merge, get_rebalancing, make_decimal_records, remove_samples,
                             sort_parts)
-from support.process import TIMEOUT_SECONDS
+from support.process import TIMEOUT_SECONDS, USES_SANITIZER
 from support.records import KEY
-from support.s3_proxy import Request, insert_s3_proxy
+from support.s3_proxy import insert_s3_proxy
 from support.text_outputs import KEYS, encode_rows, get_order, make_scans
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+MIB = 2**20
 
 
 def create_nights(cluster, night_count, record_count, *options):
@@ -72,16 +74,20 @@ def test_records_and_sources_are_requested_together(cluster, minio_server):
     proxy = insert_s3_proxy(cluster, minio_server)
     cluster.start(1)
     dataset, parts = create_nights(cluster, 2, 30_000, "--compression", "zstd", "--ranges", 1)
-    barrier = threading.Barrier(4, timeout=TIMEOUT_SECONDS)
+    paths, has_all_requests, timed_out_paths = set(), threading.Event(), []
 
     def forward_with_others(request):
-        barrier.wait()
+        paths.add(request.path)
+        if len(paths) == 4:
+            has_all_requests.set()
+        if not has_all_requests.wait(TIMEOUT_SECONDS):
+            timed_out_paths.append(request.path)
         request.forward_request()
 
-    rules = [proxy.add_rule(rf"GET \S*/day-\d/\S*{suffix}\s(?s:.*)(?i:range): bytes=0-\d{{4}}",
-                            itertools.repeat(forward_with_others)) for suffix in ("zst", "sources")]
+    proxy.add_rule(r"GET \S*/day-\d/\S*(zst|sources)\s(?s:.*)(?i:range): bytes=0-\d{4}",
+                   itertools.repeat(forward_with_others))
     export_dataset(dataset, "--ranges", 1)
-    assert [rule.match_count for rule in rules] == [2, 2] and not barrier.broken
+    assert len(paths) == 4 and not timed_out_paths
     check_sorted_content(read_export(cluster), parts)
 
 
@@ -105,9 +111,64 @@ def test_search_of_decimal_ids_needs_one_round_and_few_probes(cluster, minio_ser
               *sort_parts(cluster, [make_decimal_records(20_000, 2)], "--ranges", 60, prefix="day")]
     for night in nights:
         remove_samples(night)
-    reads = proxy.add_rule(r"GET \S*/night-\d+/\S*part", itertools.repeat(Request.forward_request))
+    byte_ranges = set()
+
+    def record_range(request):
+        byte_ranges.add(request.headers["range"])
+        request.forward_request()
+
+    proxy.add_rule(r"GET \S*/night-\d+/\S*part", itertools.repeat(record_range))
     job = create_merge(nights, "--ranges", 6, "--compression", "zstd")
     assert get_rebalancing(cluster, cluster.run_job(job))["query_rounds"] == 2  # One has no tasks.
     check_output(job)
-    # The search locates five cuts, and the reducers ten. A bisection of 229 blocks reads seven.
-    assert reads.match_count <= 4 * 15
+    # A bisection of 229 blocks needs seven probes for each of five cuts. Six reducers then read.
+    assert 0 < len(byte_ranges) <= 5 * 3 + 6 * 2
+
+
+@pytest.mark.parametrize("night_count", [1, 12])
+def test_memory_limit_holds_on_the_smallest_worker(cluster, tmp_path, night_count):
+    if USES_SANITIZER:
+        pytest.skip("the sanitizer's own memory is part of the RSS")
+    [large_worker] = cluster.start(1)
+    dataset, parts = create_nights(cluster, night_count, 240_000 // night_count,
+                                   "--compression", "zstd", "--ranges", 2)
+    large_worker.terminate()
+    [worker] = cluster.start(1, memory="16MiB")
+    result = dataset.run_command("export", "--json", "--output", tmp_path / "month", "--ranges", 3,
+                                 *dataset.get_cluster_options())
+    assert json.loads(result.stdout)["maps"]["total"] == 0
+    assert worker.get_peak_rss_bytes() <= (16 + 32) * MIB
+    check_sorted_content(cluster.run_command("read", tmp_path / "month").stdout, parts)
+
+
+def test_skipping_retracted_records_is_progress(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    cluster.start(1)
+    dataset = Dataset(cluster, "--ranges", 4)
+    for name, record_count in (("a", 90_000), ("b", 1000)):
+        records = make_decimal_records(record_count, ord(name))
+        records[:, 0] = ord(name)
+        dataset.deliver_file(f"day/{name}.dat", records)
+    dataset.run_sync()
+    dataset.withdraw_file("day/a.dat")
+    has_started, may_start, may_end = (threading.Event() for _ in range(3))
+
+    def forward_after(event, request):
+        has_started.set()
+        event.wait(TIMEOUT_SECONDS)
+        request.forward_request()
+
+    for index, event in ((0, may_start), (3, may_end)):
+        proxy.add_rule(rf"GET \S*/part-0000{index}\S*dat\s(?s:.*)(?i:range): bytes=0-\d{{7}}",
+                       itertools.repeat(functools.partial(forward_after, event)))
+    job_id = cluster.run_client(
+        "submit", "--detach", "--input", dataset.url, "--key", KEY, "--ranges", 1,
+        "--output", cluster.storage.get_url("month"))["job_id"]
+    assert has_started.wait(TIMEOUT_SECONDS)
+    progress = cluster.get_status(job_id)["progress"]
+    may_start.set()
+    cluster.wait_for_status(job_id, lambda status: status["progress"] > progress + 0.05)
+    assert cluster.get_status(job_id)["reduces"]["completed"] == 0
+    may_end.set()
+    cluster.wait_for_job(job_id)
+    check_sorted_content(read_export(cluster), [records])
