@@ -291,3 +291,8 @@ scheduler called 177 healthy workers far slower than the others.
 | 480 workers lost in six steps, with `--run-storage` | 92.0 | No run was stored, 335 GB were mapped again, and each step idled the cores for about 5 s. |
 
 The three fault cases were not verified. The cluster was held for 16 minutes, 70 core-hours.
+
+### After the first changes
+
+Question for 128 hosts: with the per-range requests, the small reads and the store's timeout changed, what decides each of these cases now,
+and what decides a CSV night? Each change was developed behind a proxy or in the simulator, and the first run showed that both miss the store's CPU time.
