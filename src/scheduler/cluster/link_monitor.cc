@@ -18,6 +18,7 @@ void LinkMonitor::remove_worker(WorkerIndex index) {
     return entry.first.first == index || entry.first.second == index;
   });
   states_.erase(index);
+  brief_failure_times_.erase(index);
 }
 
 void LinkMonitor::handle_reduce_success(Instant start_time) {
@@ -76,23 +77,40 @@ std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t
   return peers_by_holder;
 }
 
+void LinkMonitor::remove_expired_reports() {
+  const Instant now = context_.get_now();
+  std::erase_if(reports_, [&](const auto& entry) {
+    const auto& [ends, reports] = entry;
+    if (reports.has_isolated_reducer) return now - reports.last_time > kPolicy.exclusion_duration;
+    if (is_current(reports)) return false;
+    const WorkerIndex index = reports.is_holder_at_fault ? ends.second : ends.first;
+    const State state = get_state(index);
+    if (now >= std::max({state.isolated_until, state.unreachable_until, state.unavailable_until}))
+      brief_failure_times_[index] = now;
+    return true;
+  });
+  std::erase_if(brief_failure_times_,
+                [&](const auto& entry) { return now - entry.second > kPolicy.gap_lifetime; });
+}
+
 void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count,
                                        size_t reducer_count) {
   const Instant now = context_.get_now();
   if (now - last_update_time_ < kPolicy.attribution_interval) return;
   last_update_time_ = now;
-  std::erase_if(reports_, [&](const auto& entry) {
-    return now - entry.second.last_time > (entry.second.has_isolated_reducer
-                                               ? kPolicy.exclusion_duration
-                                               : kPolicy.report_lifetime);
-  });
+  remove_expired_reports();
   peers_by_holder_ = attribute_failures(worker_count);
   std::set<WorkerIndex> failing_holders;
   for (const auto& [ends, reports] : reports_) {
     if (reports.is_holder_at_fault && is_current(reports)) failing_holders.insert(ends.second);
   }
+  // Packet loss fails few connections at a time, but those of every worker in turn.
+  is_failure_widespread_ =
+      is_majority(failing_holders.size(), count_comparable_workers(holder_count, worker_count));
   timer_.set_widespread(
-      is_majority(failing_holders.size(), count_comparable_workers(holder_count, worker_count)));
+      is_failure_widespread_ ||
+      is_majority(brief_failure_times_.size(),
+                  count_comparable_workers(std::max(holder_count, reducer_count), worker_count)));
   for (const WorkerIndex index : failing_holders) {
     State& holder = states_[index];
     if (now >= holder.attributed_until) holder.attributed_since = now;

@@ -37,7 +37,7 @@ class LinkMonitor {
   // Whether a reducer has failed to reach the holder, whichever end that is attributed to.
   bool is_reported(WorkerIndex holder) const { return peers_by_holder_.contains(holder); }
   // Whether most holders are unreachable.
-  bool is_failure_widespread() const { return timer_.is_widespread(); }
+  bool is_failure_widespread() const { return is_failure_widespread_; }
 
  private:
   struct Reports {
@@ -57,6 +57,7 @@ class LinkMonitor {
 
   bool is_current(const Reports& reports) const;
   Duration get_duration(const Reports& reports) const;
+  void remove_expired_reports();
   // Sets is_holder_at_fault, and returns the peers of each holder.
   std::map<WorkerIndex, Peers> attribute_failures(size_t worker_count);
 
@@ -66,6 +67,9 @@ class LinkMonitor {
   std::map<std::pair<WorkerIndex, WorkerIndex>, Reports> reports_;  // By (reducer, holder).
   std::map<WorkerIndex, Peers> peers_by_holder_;                    // At the last attribution.
   std::map<WorkerIndex, State> states_;
+  // When a failed connection that was attributed to the worker last ended without a verdict.
+  std::map<WorkerIndex, Instant> brief_failure_times_;
+  bool is_failure_widespread_ = false;
   Instant last_update_time_;
 };
 

@@ -382,6 +382,24 @@ TEST(LinkTest, BriefFailuresOfChangingReducersLoseNoRuns) {
   EXPECT_EQ(scenario.count_map_reruns(), 10);
 }
 
+TEST(LinkTest, PacketLossOnAllLinksCountsAgainstNobodyWhileItLasts) {
+  constexpr size_t kWorkerCount = 6;
+  Scenario scenario(kWorkerCount, 5);
+  for (size_t index = 0; index < kWorkerCount; ++index) {
+    scenario.workers[index].unreachable_holders = {(index + 1) % kWorkerCount};
+    scenario.run_for(2s);
+    scenario.workers[index].unreachable_holders.clear();
+  }
+  scenario.run_for(3s);
+  scenario.workers[1].unreachable_holders = scenario.workers[2].unreachable_holders = {0};
+  scenario.workers[3].unreachable_holders = {4};
+  scenario.run_for(15s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  EXPECT_EQ(scenario.count_events("worker_isolated"), 0);
+  scenario.run_for(kPolicy.gap_lifetime);
+  EXPECT_EQ(scenario.count_map_reruns(), 5);
+}
+
 TEST(LinkTest, SecondReporterMovesTheFaultFromTheFirstToTheHolder) {
   Scenario scenario(20);
   scenario.workers[1].unreachable_holders = {0};
