@@ -63,7 +63,7 @@ adds one change, and is one run. CPU time is that of the reduce phase.
 | A search decodes the keys' fields once, instead of a row for each comparison | 254 | 242 | 11,000 | 11.8 |
 
 The limit of 5 windows assumed keys of 1 KiB. The last change is within the noise of the CPU time; in the profile,
-the field codec's share fell from 19% to 14%. Computing keys made `KeyBuilder::try_add_value` 8% of a job, so plain
+the field codec's share fell from 20% to 15%. Computing keys made `KeyBuilder::try_add_value` 8% of a job, so plain
 integers now take a path without a loop, which the parsers share.
 
 By calculation, the night's runs fall from 233 to about 85 GB, which saves 15 s of 250 cores on the VMs.
@@ -73,7 +73,7 @@ By calculation, the night's runs fall from 233 to about 85 GB, which saves 15 s 
 
 ## What stands in the way
 
-- The reduce profile is flat: output compression 27%, the row codec and its keys 27%, merging 12%.
+- The reduce profile is flat: output compression 27%, the row codec and its keys 29%, merging 12%.
 - Fields of varying length are aligned at their start, so a number of varying digits takes about 6 bits for each.
 - Free text, records above 1 KiB and JSON with changing members keep LZ4 and their keys
   ([bug 710](bug-710-text-needs-more-scratch-than-documented.md)).

@@ -57,4 +57,4 @@ was wrong. The change stays for its fifth fewer packets, at two system calls for
 - 500 reducing workers each connect to 250 holders. By the [cost of a handshake](connections.md), that is about 3% of
   the phase, and their first use of memory another 3.5%. Both could move into the idle time before the phase, but a
   worker does not know then that it will reduce. Not built.
-- A fifth of a reducer's own time decodes its frames again, to verify them. That check stays.
+- A sixth of a reducer's own time decodes its frames again, to verify them. That check stays.
