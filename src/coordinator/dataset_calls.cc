@@ -16,16 +16,10 @@ namespace {
 
 using dataset::JobTransaction;
 
-// A file system reads a log as fast as it confirms one.
-bool is_log_cached(const proto::DatasetBinding& binding) {
-  return is_s3_url(binding.root_url()) && !binding.transaction_id().empty();
-}
-
 // Unless `needs_head`, the log may lack the newest entries.
 Result<JobTransaction> open_transaction(const proto::JobRequest& request, bool needs_head) {
   const proto::DatasetBinding& binding = request.dataset();
-  std::optional<dataset::Log> log;
-  if (is_log_cached(binding)) log = dataset::get_log_cache().find_log(binding.transaction_id());
+  std::optional<dataset::Log> log = dataset::get_log_cache().find_log(binding.transaction_id());
   // A copy of the dataset has the same transaction.
   if (!log || log->get_root_url() != binding.root_url()) {
     RS_ASSIGN_OR_RETURN(log, dataset::Log::open(binding.root_url(), binding.dataset_id()));
@@ -39,7 +33,7 @@ Result<JobTransaction> open_transaction(const proto::JobRequest& request, bool n
 Status run_step(const proto::JobRequest& request, Result<JobTransaction>& transaction,
                 absl::FunctionRef<Status(JobTransaction&)> step) {
   const Status status = transaction.ok() ? step(*transaction) : transaction.status();
-  if (const proto::DatasetBinding& binding = request.dataset(); is_log_cached(binding)) {
+  if (const proto::DatasetBinding& binding = request.dataset(); !binding.transaction_id().empty()) {
     const bool is_open =
         status.ok() && dataset::find_transaction(transaction->get_log().get_snapshot(),
                                                  binding.transaction_id()) != nullptr;

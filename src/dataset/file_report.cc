@@ -6,16 +6,16 @@
 #include <algorithm>
 
 #include "dataset/pending_report.h"
-#include "dataset/snapshot.h"
+#include "dataset/retraction_index.h"
 #include "dataset/source_table.h"
 
 namespace rangesort::dataset {
 namespace {
 
 // Sets the state of a row that is no alias.
-void describe_source(const proto::Partition& partition, const proto::SourceId& source,
-                     FileReport& report) {
-  if (const proto::Retraction* const retraction = find_retraction(partition, source)) {
+void describe_source(const proto::Partition& partition, const RetractionIndex& retractions,
+                     const proto::SourceId& source, FileReport& report) {
+  if (const proto::Retraction* const retraction = retractions.find_retraction(source)) {
     report.state = absl::AsciiStrToLower(proto::Retraction::Kind_Name(retraction->kind()));
     report.since_version = retraction->version();
     return;
@@ -34,6 +34,7 @@ void describe_source(const proto::Partition& partition, const proto::SourceId& s
 }  // namespace
 
 Result<std::vector<FileReport>> FileReporter::list_files(const proto::Partition& partition) {
+  const RetractionIndex retractions(partition);
   std::vector<FileReport> reports;
   absl::flat_hash_set<std::pair<std::string, uint64_t>> reported_files;  // By URL and source.
   for (const proto::SourceTableInfo& info : partition.tables()) {
@@ -52,7 +53,7 @@ Result<std::vector<FileReport>> FileReporter::list_files(const proto::Partition&
       if (row.has_original()) {
         RS_ASSIGN_OR_RETURN(report.original_url, find_source_url(row.original()));
       } else {
-        describe_source(partition, source, report);
+        describe_source(partition, retractions, source, report);
       }
     }
   }

@@ -150,13 +150,13 @@ Result<Log> Log::open(const std::string& root_url, const std::string& dataset_id
   Log log(root_url, *storage);
   RS_ASSIGN_OR_RETURN(const Checkpoints checkpoints, log.list_checkpoints());
   RS_ASSIGN_OR_RETURN(log.snapshot_, log.read_checkpoint(checkpoints, UINT64_MAX));
-  std::optional<std::vector<Receipt>> receipts;
+  std::vector<Receipt> receipts;
   RS_RETURN_IF_ERROR(log.advance_to_head(log.snapshot_, receipts));
   if (!dataset_id.empty() && log.snapshot_.settings().dataset_id() != dataset_id) {
     return make_absent_root_error(root_url, dataset_id);
   }
   if (log.snapshot_.has_settings()) {
-    RS_RETURN_IF_ERROR(log.confirm_head(log.snapshot_, std::move(receipts)));
+    RS_RETURN_IF_ERROR(log.confirm_head(log.snapshot_, receipts));
     log.has_checkpoint_ = std::ranges::any_of(checkpoints, [&](const auto& checkpoint) {
       return checkpoint.first <= log.snapshot_.version() && checkpoint.second == kCheckpointSuffix;
     });
@@ -187,18 +187,16 @@ Result<Log> Log::create(const std::string& root_url, proto::DatasetSettings sett
 
 Status Log::refresh() {
   proto::DatasetSnapshot snapshot = snapshot_;
-  std::optional<std::vector<Receipt>> receipts;
+  std::vector<Receipt> receipts;
   RS_RETURN_IF_ERROR(advance_to_head(snapshot, receipts));
-  if (receipts || snapshot.version() != snapshot_.version()) {
-    RS_RETURN_IF_ERROR(confirm_head(snapshot, std::move(receipts)));
-  }
+  RS_RETURN_IF_ERROR(confirm_head(snapshot, receipts));
   snapshot_ = std::move(snapshot);
   return {};
 }
 
-// On a store, each round is one round trip, and the last one also sets `receipts`.
+// Sets `receipts` to those of the newest entry and the next. On a store, a round is one round trip.
 Status Log::advance_to_head(proto::DatasetSnapshot& snapshot,
-                            std::optional<std::vector<Receipt>>& receipts) const {
+                            std::vector<Receipt>& receipts) const {
   for (uint64_t version = get_next_version(snapshot);;) {
     std::optional<uint64_t> last_version;
     Result<std::string> next_content;
@@ -228,7 +226,7 @@ Status Log::advance_to_head(proto::DatasetSnapshot& snapshot,
       return storage::ignore_not_found(head_content.status());
     };
     const auto read_head_receipts = [&]() -> Status {
-      if (version == 0 || !is_s3_url(root_url_)) return {};
+      if (version == 0) return {};
       RS_ASSIGN_OR_RETURN(receipts, read_receipts(root_url_, version - 1));
       return {};
     };
@@ -252,17 +250,14 @@ Status Log::advance_to_head(proto::DatasetSnapshot& snapshot,
 
 // Checks the newest entry against the receipts, and makes it durable unless one shows that it is.
 Status Log::confirm_head(proto::DatasetSnapshot& snapshot,
-                         std::optional<std::vector<Receipt>> receipts) const {
+                         const std::vector<Receipt>& receipts) const {
   const uint64_t version = snapshot.version();
   const uint64_t entry_checksum = snapshot.entry_checksum();
-  if (!receipts) {
-    RS_ASSIGN_OR_RETURN(receipts, read_receipts(root_url_, version));
-  }
-  for (const Receipt& receipt : *receipts) {
+  for (const Receipt& receipt : receipts) {
     const bool is_replaced = receipt.version == version &&
                              receipt.entry_checksum.value_or(entry_checksum) != entry_checksum;
     // Another writer may have appended that entry since.
-    if (std::optional<std::vector<Receipt>> later; receipt.version > snapshot.version()) {
+    if (std::vector<Receipt> later; receipt.version > snapshot.version()) {
       RS_RETURN_IF_ERROR(advance_to_head(snapshot, later));
     }
     if (!is_replaced && receipt.version <= snapshot.version()) continue;
@@ -272,7 +267,7 @@ Status Log::confirm_head(proto::DatasetSnapshot& snapshot,
                                                     : "it is missing, but was written",
                                         receipt.url));
   }
-  if (std::ranges::count(*receipts, snapshot.version(), &Receipt::version) > 0) return {};
+  if (std::ranges::count(receipts, snapshot.version(), &Receipt::version) > 0) return {};
   const Status status = storage_->sync_output(get_entry_url(root_url_, snapshot.version()));
   // A reader may lack the access, and a read-only file system has nothing to write.
   return absl::IsPermissionDenied(status) ? Status() : status;

@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,8 +41,8 @@ class Log {
   // The newest version that this object has read. refresh and append invalidate its members.
   const proto::DatasetSnapshot& get_snapshot() const { return snapshot_; }
 
-  // Reads the entries that were appended since. On a store that takes one round trip if there are
-  // none, and includes the checks of `open`.
+  // Reads the entries that were appended since, and checks the newest as `open` does. On a store
+  // that takes one round trip if there are none.
   Status refresh();
 
   // Durably appends the changes of `build_changes` as one entry, directly after the snapshot that
@@ -80,10 +79,8 @@ class Log {
   Status write_checkpoint();
   Status replay_entries(proto::DatasetSnapshot& snapshot, uint64_t last_version,
                         const EntryVisitor& visit_entry = {}) const;
-  Status advance_to_head(proto::DatasetSnapshot& snapshot,
-                         std::optional<std::vector<Receipt>>& receipts) const;
-  Status confirm_head(proto::DatasetSnapshot& snapshot,
-                      std::optional<std::vector<Receipt>> receipts) const;
+  Status advance_to_head(proto::DatasetSnapshot& snapshot, std::vector<Receipt>& receipts) const;
+  Status confirm_head(proto::DatasetSnapshot& snapshot, const std::vector<Receipt>& receipts) const;
   Result<bool> try_append(Changes changes);
 
   std::string root_url_;

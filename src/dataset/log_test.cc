@@ -181,6 +181,15 @@ TEST_F(LogTest, ReceiptShowsThatTheNewestEntryWasReplaced) {
   expect_open_error(StatusCode::kDataLoss, "1.json: it has replaced another entry");
 }
 
+TEST_F(LogTest, OpenLogDoesNotReplaceAnEntryThatWasLostSince) {
+  Log other = Log::open(root_).value();
+  append_entries(1);
+  fs::remove(get_entry_path(1));
+  EXPECT_THAT(get_message(append_test_entry(other, "{expire: 'other'}")),
+              HasSubstr("1.json: it is missing, but was written"));
+  EXPECT_FALSE(fs::exists(get_entry_path(1)));
+}
+
 TEST_F(LogTest, OldCheckpointsBecomeSparse) {
   append_entries(600);
   ASSERT_EQ(log_.delete_old_checkpoints(), Status());

@@ -527,14 +527,16 @@ class SnapshotEditor {
 
   Status restore_sources(const proto::Restoration& restoration) {
     RS_ASSIGN_OR_RETURN(proto::Partition* const partition, get_partition(restoration.partition()));
-    auto& retractions = *partition->mutable_retractions();
+    std::map<std::pair<std::string_view, uint32_t>, proto::Retraction*> retractions;
+    for (proto::Retraction& retraction : *partition->mutable_retractions()) {
+      retractions.try_emplace({retraction.source().table_id(), retraction.source().index()},
+                              &retraction);
+    }
     for (const proto::SourceId& source : restoration.sources()) {
-      const auto retraction = std::find_if(
-          retractions.begin(), retractions.end(),
-          [&](const proto::Retraction& other) { return is_same_source(other.source(), source); });
-      RS_RETURN_IF_ERROR(require(
-          retraction != retractions.end() && retraction->kind() == proto::Retraction::WITHDRAWN,
-          "table_id={} index={} is not withdrawn", source.table_id(), source.index()));
+      proto::Retraction* const retraction = retractions[{source.table_id(), source.index()}];
+      RS_RETURN_IF_ERROR(
+          require(retraction != nullptr && retraction->kind() == proto::Retraction::WITHDRAWN,
+                  "table_id={} index={} is not withdrawn", source.table_id(), source.index()));
       retraction->set_kind(proto::Retraction::RESTORED);
       retraction->set_version(snapshot_.version());
     }

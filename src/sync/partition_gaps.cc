@@ -125,9 +125,7 @@ Status record_gaps(dataset::Log& log, const PartitionTarget& target) {
     RS_ASSIGN_OR_RETURN(const Series series, find_recorded_series(head, target));
     return make_gap_changes(target.input_texts, head, series);
   };
-  // Most syncs have no gap, and need no request.
-  RS_ASSIGN_OR_RETURN(const dataset::Changes changes, make_changes(log.get_snapshot()));
-  return changes.empty() ? Status() : log.append(make_changes);
+  return log.append_if_needed(make_changes);
 }
 
 }  // namespace rangesort::sync

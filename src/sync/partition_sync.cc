@@ -14,6 +14,7 @@
 #include "dataset/lease.h"
 #include "dataset/output_access.h"
 #include "dataset/pending_changes.h"
+#include "dataset/retraction_index.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_table.h"
 #include "dataset/transaction_recovery.h"
@@ -88,8 +89,9 @@ std::string describe_dependencies(const proto::DatasetSnapshot& snapshot, const 
 // Applies what other commands have logged since the selection of `target`.
 PartitionTarget make_current_target(const dataset::PartitionView& view, PartitionTarget target) {
   const proto::Partition& partition = view.partition;
+  const dataset::RetractionIndex retractions(partition);
   std::erase_if(target.withdrawals, [&](const proto::Retraction& withdrawal) {
-    return dataset::find_retraction(partition, withdrawal.source()) != nullptr;
+    return retractions.find_retraction(withdrawal.source()) != nullptr;
   });
   for (const std::string& pattern : target.inherited_exclusions) {
     if (std::ranges::count(partition.request().input_options().exclude_patterns(), pattern) == 0) {

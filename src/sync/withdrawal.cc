@@ -10,6 +10,7 @@
 #include "dataset/input_directories.h"
 #include "dataset/name_patterns.h"
 #include "dataset/pending_steps.h"
+#include "dataset/retraction_index.h"
 #include "dataset/snapshot.h"
 #include "dataset/source_holders.h"
 #include "dataset/transaction_recovery.h"
@@ -20,6 +21,7 @@ namespace rangesort::sync {
 namespace {
 
 using dataset::HoldingFile;
+using dataset::RetractionIndex;
 using dataset::SourceKey;
 
 struct SelectedFile {
@@ -36,10 +38,9 @@ using Selection = std::map<SourceKey, std::vector<SelectedFile>>;
 // By partition and URL.
 using FileSet = std::set<std::pair<std::string, std::string>>;
 
-bool is_withdrawn(const proto::DatasetSnapshot& snapshot, const SourceKey& key) {
+bool is_withdrawn(const RetractionIndex& retractions, const SourceKey& key) {
   const proto::Retraction* const retraction =
-      dataset::find_retraction(*dataset::find_table_owner(snapshot, key.first),
-                               dataset::make_source_id(key.first, key.second));
+      retractions.find_retraction(dataset::make_source_id(key.first, key.second));
   return retraction != nullptr && retraction->kind() == proto::Retraction::WITHDRAWN;
 }
 
@@ -54,6 +55,7 @@ struct LastRow {
 Result<std::map<std::string, LastRow>> find_last_rows(const dataset::Log& log,
                                                       const proto::Partition& partition,
                                                       const WithdrawalOptions& options,
+                                                      const RetractionIndex& retractions,
                                                       dataset::PathMatcher& matcher) {
   RS_ASSIGN_OR_RETURN(const uint64_t version, dataset::resolve_version(log, options.version));
   std::set<std::string> later_table_ids;
@@ -71,7 +73,7 @@ Result<std::map<std::string, LastRow>> find_last_rows(const dataset::Log& log,
           rows.erase(row.file().url());
         } else if (matcher.match_path(row.file().url())) {
           LastRow& last = rows.try_emplace(row.file().url(), LastRow{key}).first->second;
-          if (last.key != key) last.follows_withdrawal = is_withdrawn(log.get_snapshot(), last.key);
+          if (last.key != key) last.follows_withdrawal = is_withdrawn(retractions, last.key);
           last.key = key;
           last.is_moved = row.is_moved();
         }
@@ -86,16 +88,18 @@ Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions&
   RS_ASSIGN_OR_RETURN(const auto partitions,
                       dataset::select_partitions(log.get_snapshot(), options.partition_glob));
   dataset::PathMatcher matcher("--file", options.file_globs);
+  const RetractionIndex retractions(log.get_snapshot());
   Selection selection;
   // By series and URL. An undated URL may have another file in each partition.
   std::map<std::pair<std::string_view, std::string>, std::pair<SourceKey, std::string_view>> uses;
   for (const proto::Partition* const partition : partitions) {
-    RS_ASSIGN_OR_RETURN(const auto last_rows, find_last_rows(log, *partition, options, matcher));
+    RS_ASSIGN_OR_RETURN(const auto last_rows,
+                        find_last_rows(log, *partition, options, retractions, matcher));
     for (const auto& [url, row] : last_rows) {
       if (withdrawn_files.contains({partition->name(), url})) continue;
       const auto& [key, is_moved, follows_withdrawal] = row;
       if (follows_withdrawal && !options.version && has_exact_url(options.file_globs, url) &&
-          !is_withdrawn(log.get_snapshot(), key)) {
+          !is_withdrawn(retractions, key)) {
         return make_path_error(
             StatusCode::kInvalidArgument, url,
             "the earlier content of path={} is withdrawn already, and other content has been "
@@ -143,7 +147,7 @@ class WithdrawalPlanner {
         dataset::list_holding_files({options_.root_url, snapshot_, partition.name()}, keys));
     for (const auto& [key, row] : rows) {
       const proto::SourceId id = dataset::make_source_id(key.first, key.second);
-      const proto::Retraction* const retraction = dataset::find_retraction(partition, id);
+      const proto::Retraction* const retraction = retractions_.find_retraction(id);
       const HoldingFile sorted{partition.name(), row.file().url()};
       if (retraction != nullptr && retraction->kind() == proto::Retraction::REPLACED) {
         RS_RETURN_IF_ERROR(skip_corrected_files(selection_.at(key), sorted));
@@ -151,7 +155,7 @@ class WithdrawalPlanner {
       }
       const std::vector<HoldingFile>& holders = holders_by_source[key];
       // The original may have got other content since the withdrawal.
-      const bool is_repeated = options_.version && is_withdrawn(snapshot_, key);
+      const bool is_repeated = options_.version && is_withdrawn(retractions_, key);
       const HoldingFile& original = is_repeated       ? selection_.at(key)[0].file
                                     : holders.empty() ? sorted
                                                       : holders[0];
@@ -245,6 +249,7 @@ class WithdrawalPlanner {
   }
 
   const proto::DatasetSnapshot& snapshot_;
+  const RetractionIndex retractions_{snapshot_};
   const WithdrawalOptions& options_;
   const Selection selection_;
   std::set<std::string>& skipped_urls_;  // Each has had its notice.
@@ -258,8 +263,9 @@ Status withdraw_expired_sources(dataset::Log& log, const PartitionTarget& target
     dataset::Changes changes =
         make_metadata_transaction(target, partition.request(), transaction_id);
     proto::Claim& claim = *changes[1].mutable_claim();
+    const RetractionIndex retractions(partition);
     for (const proto::Retraction& withdrawal : target.withdrawals) {
-      if (dataset::find_retraction(partition, withdrawal.source()) == nullptr) {
+      if (retractions.find_retraction(withdrawal.source()) == nullptr) {
         *claim.add_retractions() = withdrawal;
       }
     }
@@ -269,9 +275,9 @@ Status withdraw_expired_sources(dataset::Log& log, const PartitionTarget& target
 
 // A concurrent correction may have replaced a source, whose successor then is still live.
 Status check_withdrawn(const proto::DatasetSnapshot& snapshot, const PartitionTarget& target) {
-  const proto::Partition& partition = *dataset::find_partition(snapshot, target.name);
+  const RetractionIndex retractions(*dataset::find_partition(snapshot, target.name));
   for (const proto::Retraction& withdrawal : target.withdrawals) {
-    const proto::Retraction* const found = dataset::find_retraction(partition, withdrawal.source());
+    const proto::Retraction* const found = retractions.find_retraction(withdrawal.source());
     if (found == nullptr || found->kind() == proto::Retraction::REPLACED) {
       return absl::UnavailableError("the partition has changed meanwhile; repeat the command");
     }
@@ -387,8 +393,9 @@ Result<WithdrawalResult> withdraw_files(const WithdrawalOptions& options,
     targets = *std::move(next_targets);
   }
   add_late_file_warnings(log.get_snapshot(), options, result.sync.warnings);
+  const RetractionIndex retractions(log.get_snapshot());
   for (WithdrawnSource& source : result.sources) {
-    source.is_withdrawn = is_withdrawn(log.get_snapshot(), dataset::get_source_key(source.id));
+    source.is_withdrawn = is_withdrawn(retractions, dataset::get_source_key(source.id));
   }
   result.sync.root_url = options.root_url;
   result.sync.snapshot = log.get_snapshot();
