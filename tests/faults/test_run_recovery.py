@@ -1,5 +1,8 @@
 """The recomputation of a lost stream's runs in segments, each from a checkpoint."""
 
+import contextlib
+import threading
+
 import numpy as np
 import pytest
 
@@ -10,6 +13,7 @@ from support.datasets import Dataset
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, SLOTS_PER_WORKER, GatedJob
 from support.process import wait_until
 from support.records import Job
+from support.s3_proxy import insert_s3_proxy
 
 GZIP_PATH = "input/a.gz"
 
@@ -76,6 +80,26 @@ def test_stream_without_checkpoints_is_read_once(cluster):
     stream.add_workers(3)
     stream.holder.destroy()
     stream.check_reruns(1)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_rerun_starts_with_two_concurrent_reads_of_its_input(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    stream = StreamJob(cluster, "input/a.zst", compress_zstd).map_stream()
+    barrier = threading.Barrier(2, timeout=60)
+    byte_ranges = []
+
+    def wait_for_other_request(request):
+        byte_ranges.append(request.headers["range"])
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait()
+        request.forward_request()
+
+    proxy.add_rule(r"^GET \S*input/a\.zst", [wait_for_other_request] * 2)
+    stream.add_workers(1)
+    stream.holder.destroy()
+    stream.check_reruns(1)
+    assert not barrier.broken and len(set(byte_ranges) - {"bytes=0-0"}) == 2
 
 
 def test_stream_of_a_paused_holder_is_recomputed_in_segments(cluster):

@@ -7,6 +7,7 @@ receives, for at most 60 s. No process or disk fails. The control drops nothing.
 
 import collections
 import contextlib
+import itertools
 import subprocess
 
 from common import IS_CONTROL
@@ -39,11 +40,17 @@ def check_packet_loss(workspace):
     submission.wait(timeout=50)
 
     job = workspace.query_json("status", job_id)
+    events = workspace.query_json("events", job_id)["events"]
     event_counts = collections.Counter(
-        event["type"] for event in workspace.query_json("events", job_id)["events"]
-        if event["type"].startswith(("worker_", "runs_lost")))
+        event["type"] for event in events if event["type"].startswith(("worker_", "runs_lost")))
+    # The loss can also close a session with the coordinator, which loses that worker's runs.
+    lost_run_count = sum(
+        int(event["message"].split("run_count=")[1])
+        for event in itertools.dropwhile(lambda event: event["type"] != "worker_lost", events)
+        if event["type"] == "runs_adopted")
     verification = workspace.run_command("verify", "sorted", expected_status=None)
-    is_over_budget = job["maps"]["reruns"] > max(2, 0.05 * job["maps"]["total"]) + 1
+    is_over_budget = (job["maps"]["reruns"] - lost_run_count
+                      > max(2, 0.05 * job["maps"]["total"]) + 1)
     return is_over_budget or verification.returncode != 0, (
         f"state={job['state']} maps={job['maps']} reexecuted_bytes={job['reexecuted_bytes']} of "
         f"{INPUT_BYTES} events={dict(event_counts)}; `verify` has "
