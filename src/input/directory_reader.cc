@@ -221,16 +221,18 @@ class S3Reader final : public DirectoryReader {
       const std::string& url_prefix) const {
     RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> keys,
                         list_keys({.url_prefix = url_prefix, .is_recursive = false}));
-    const auto directories = std::ranges::partition(keys, [&](const storage::FileInfo& key) {
-      return key.url == url_prefix || !key.url.ends_with('/');
-    });
+    const auto first_directory =
+        std::partition(keys.begin(), keys.end(), [&](const storage::FileInfo& key) {
+          return key.url == url_prefix || !key.url.ends_with('/');
+        });
+    const std::span directories(first_directory, keys.end());
     std::vector<std::vector<storage::FileInfo>> listings(directories.size());
     RS_RETURN_IF_ERROR(
         run_in_parallel(listings.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
           RS_ASSIGN_OR_RETURN(listings[index], list_keys({directories[index].url}));
           return {};
         }));
-    keys.erase(directories.begin(), directories.end());
+    keys.erase(first_directory, keys.end());
     for (std::vector<storage::FileInfo>& listing : listings) {
       std::ranges::move(std::exchange(listing, {}), std::back_inserter(keys));
     }
