@@ -70,11 +70,27 @@ void run_with_file_filter(const proto::JobRecord& job,
   });
 }
 
-Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
+proto::InputSet pack_mapped_files(const proto::JobRecord& job) {
+  proto::InputPacker packer;
+  partition::visit_mapped_files(
+      job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });
+  return std::move(packer).finish_set();
+}
+
+Result<InputChanges> list_input_changes(const scheduler::OutputOperation& operation) {
+  const proto::JobRecord& job = operation.job;
+  const auto add_digests = [&job] {
+    proto::JobRecord result;
+    *result.mutable_request() = job.request();
+    proto::set_input_set(result, pack_mapped_files(job));
+    return result;
+  };
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
   Result<InputChanges> changes;
   run_with_file_filter(job, [&](const input::FileFilter& filter_files) {
-    changes = input::find_input_changes(job, filter_files, dataset::resolve_job_input);
+    changes =
+        input::find_input_changes(job, filter_files, dataset::resolve_job_input,
+                                  operation.lacks_digests ? std::function(add_digests) : nullptr);
   });
   return changes;
 }
@@ -553,12 +569,9 @@ OutputResult apply_operation(storage::OutputStorage& storage,
 }  // namespace
 
 void add_mapped_digests(scheduler::OutputOperation& operation) {
-  if (!std::exchange(operation.lacks_digests, false)) return;
+  if (operation.kind == Kind::kCheck || !std::exchange(operation.lacks_digests, false)) return;
   proto::JobRecord& job = operation.job;
-  proto::InputPacker packer;
-  partition::visit_mapped_files(
-      job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });
-  proto::set_input_set(job, std::move(packer).finish_set());
+  proto::set_input_set(job, pack_mapped_files(job));
   if (job.record_counts().rejected_count() == 0) job.clear_mapped_splits();
 }
 
@@ -610,7 +623,7 @@ OutputResult run_output_operation(
   const scheduler::PendingListing listing =
       operation->pending_listing.value_or(scheduler::PendingListing{.start_time = start_time});
   if (operation->kind == Kind::kCheck && !operation->pending_listing) {
-    threads.start_thread([=] { listing.changes.set_value(list_input_changes(operation->job)); });
+    threads.start_thread([=] { listing.changes.set_value(list_input_changes(*operation)); });
   }
   OutputResult result = execute_output_operation(**storage, *operation, epoch_id, get_unix_ms());
   if (operation->kind != Kind::kCheck || !is_publishable(result)) return result;

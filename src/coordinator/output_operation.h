@@ -11,7 +11,8 @@
 
 namespace rangesort::coordinator {
 
-// Clears OutputOperation::lacks_digests. A million files take a second, so no event loop calls it.
+// Clears OutputOperation::lacks_digests, except for a kCheck, which needs them only for late files.
+// A million files take a second, so no event loop calls it.
 void add_mapped_digests(scheduler::OutputOperation& operation);
 
 // Blocks on storage. Safe at any time, even in a fenced coordinator. A kCheck lists the input on

@@ -318,7 +318,8 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 }
 
 Result<InputChanges> find_input_changes(const proto::JobRecord& job, const FileFilter& filter_files,
-                                        const ExpansionResolver& resolve_expansions) {
+                                        const ExpansionResolver& resolve_expansions,
+                                        const std::function<proto::JobRecord()>& add_digests) {
   const storage::ListingCacheGuard cache_guard(
       [&](const std::string& path) { return is_included(job.request().input_options(), path); },
       {});
@@ -332,7 +333,9 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job, const FileF
   InputChanges changes;
   changes.late_urls = proto::find_late_urls(job, selection.files, &changes.modified_files);
   add_corrected_files(job, selection, changes);
-  RS_RETURN_IF_ERROR(remove_renamed_files(job, selection.files, changes.late_urls));
+  RS_RETURN_IF_ERROR(add_digests && !changes.late_urls.empty()
+                         ? remove_renamed_files(add_digests(), selection.files, changes.late_urls)
+                         : remove_renamed_files(job, selection.files, changes.late_urls));
   changes.late_files = describe_late_files(changes.late_urls, selection.files);
   std::ranges::move(selection.unfinished_output_urls, std::back_inserter(changes.late_urls));
   return changes;

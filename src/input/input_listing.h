@@ -43,9 +43,11 @@ struct InputChanges {
 };
 
 // Compares the files that the job's input URLs match now with its pinned files. Validates nothing:
-// a URL may match no file any more. All lists are in input order.
+// a URL may match no file any more. All lists are in input order. If `job` lacks its files'
+// digests, `add_digests` returns it with them. Only late files need those.
 Result<InputChanges> find_input_changes(const proto::JobRecord& job,
                                         const FileFilter& filter_files = {},
-                                        const ExpansionResolver& resolve_expansions = {});
+                                        const ExpansionResolver& resolve_expansions = {},
+                                        const std::function<proto::JobRecord()>& add_digests = {});
 
 }  // namespace rangesort::input

@@ -1,7 +1,7 @@
 """The length of a record outside its key must not multiply the rounds of rebalancing.
 
 Sorts 1.2 million CSV records into 4,008 ranges, with and without one record of 2 KB. The control
-leaves that record out of both jobs.
+leaves that record out of both jobs. It takes a part of each range's slack, which costs a few rounds.
 """
 
 import json
@@ -33,7 +33,7 @@ def main():
         short_count = count_query_rounds(cluster, "short", record % b"x")
         long_count = count_query_rounds(cluster, "long", record % (b"x" *
                                                                    (1 if IS_CONTROL else 2000)))
-    return long_count > 1.5 * short_count, (
+    return long_count > 2.5 * short_count, (
         f"query_rounds={long_count} with the extra record, and {short_count} with a short one")
 
 
