@@ -122,6 +122,24 @@ TEST(RowRebalancerTest, LeavesRoomForTheRowThatABoundaryDivides) {
   check_row_ranges(rebalancer.take_ranges(), runs, parameters);
 }
 
+TEST(RowRebalancerTest, OneLongKeyLeavesRoomForTheOtherCutsOfARound) {
+  std::vector<sort::Cut> hints = {{std::string(sort::kMaxCutKeySize, '0')}};
+  for (int key = 1000; key < 2000; ++key) hints.push_back({std::to_string(key)});
+  const std::vector<RowPositions> runs = {{Lines(100, {"1500", 1}), 0}};
+  auto parameters = make_row_parameters(runs, 2, kMiB);
+  parameters.max_cut_bytes_per_round = partition::get_cut_memory_bytes(1000, 4) +
+                                       partition::get_cut_memory_bytes(1, sort::kMaxCutKeySize);
+  for (const size_t expected_count : {1001, 1000}) {
+    partition::Rebalancer rebalancer(parameters, hints);
+    ASSERT_TRUE(rebalancer.try_finish_round());
+    std::vector<sort::Cut> cuts;
+    partition::CutDecoder(rebalancer.get_query().cuts(), sort::kVariableKeySize)
+        .read_cuts(UINT64_MAX, cuts);
+    EXPECT_EQ(cuts.size(), expected_count);
+    --parameters.max_cut_bytes_per_round;
+  }
+}
+
 TEST(RowCutListTest, KeepsEmptyKeysTrailingZerosAndPrefixes) {
   const std::vector<sort::Cut> cuts = {{""},
                                        {"", 2, 9},

@@ -109,12 +109,15 @@ def test_concurrent_pages_show_files_that_the_job_does_not_know(cluster, storage
     rules = [proxy.add_rule(rf"^GET \S*start-after={name}%2F",
                             itertools.repeat(Request.forward_request))
              for name in ("input", "output")]
-    job = create_job(storage, make_records(3003), "--ranges", 1001, file_count=1001)
+    job = create_job(storage, make_records(3006), "--ranges", 1001, file_count=1002)
+    added_path = sorted(storage.list_files("input"))[600]
+    added_content = storage.read_file(added_path)
+    storage.delete_file(added_path)
     job_id = cluster.submit_job(job)
-    added_path = storage.list_files("input")[600].replace(".dat", "-added.dat")
-    storage.write_file(added_path, b"")
+    storage.write_file(added_path, added_content)
     storage.write_file("output/foreign", b"x")
     cluster.start_worker(threads=8, memory="256MiB")
-    status = cluster.wait_for_job(job_id, expected_status=1)
-    assert (status["error"]["code"], status["input_files"]) == ("output_exists", 1002)
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_exists"
     assert all(rule.match_count >= 4 for rule in rules)
+    storage.delete_file("output/foreign")
+    assert cluster.run_job(job, expected_status=None)["late_files"] == [storage.get_url(added_path)]
