@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "output/manifest.h"
+#include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "state_log/state_log_format.h"
 #include "storage/url.h"
@@ -119,8 +120,9 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
   if (dataset_checker_ != nullptr) dataset_checker_->handle_manifest(manifest, std::move(output));
   check_condition(!cancelled_job_ids_.contains(manifest.job_id),
                   "I4: published after cancellation:", manifest.job_id);
-  if (has_state_rollback_) return;
   const proto::JobRecord* job = find_logged_job(manifest.job_id);
+  if (job == nullptr) lost_publisher_ids_.insert(manifest.job_id);
+  if (has_state_rollback_) return;
   check_condition(job != nullptr && job->commit_decided(),
                   "I4: published without a commit record:", manifest.job_id);
 }
@@ -207,6 +209,22 @@ const proto::JobRecord* InvariantChecker::find_logged_job(const std::string& job
   const Status status = observer_.read_new_segments().status();
   check_condition(status.ok(), "the state log is unreadable:", get_message(status));
   return proto::find_job(observer_.get_state(), job_id);
+}
+
+bool InvariantChecker::has_failed_on_unlogged_manifest(const proto::JobStatus& status) {
+  if (!has_state_rollback_ || !proto::has_code(status.error(), proto::ErrorCode::kOutputExists)) {
+    return false;
+  }
+  const std::string& output_url = status.error().path();
+  const Result<output::Manifest> manifest = output::read_manifest(storage_, output_url);
+  if (!manifest.ok()) return false;
+  if (manifest->job_id != status.job_id()) return lost_publisher_ids_.contains(manifest->job_id);
+  const proto::JobRecord* const publisher = find_logged_job(manifest->job_id);
+  if (publisher == nullptr || !publisher->has_commit_decided()) return false;
+  uint64_t accepted_checksum = 0;
+  for (const auto& [index, file] : publisher->accepted_files())
+    accepted_checksum += file.checksum();
+  return accepted_checksum != manifest->checksum;
 }
 
 void InvariantChecker::handle_state_rollback() {

@@ -44,6 +44,10 @@ class InvariantChecker {
   // The log no longer holds all that was confirmed, so I4 cannot be checked against it.
   void handle_state_rollback();
   bool has_state_rollback() const { return has_state_rollback_; }
+  // Whether the job has failed on a manifest whose commit a rollback has removed from the log: of a
+  // job that the log has lost, or of its own with other files than its logged decision. No
+  // coordinator can tell these from another cluster's and from a stale publisher's.
+  bool has_failed_on_unlogged_manifest(const proto::JobStatus& status);
   // For a marker, or a file that no coordinator can learn of: its writer died before reporting it.
   void exempt_file(const std::string& url) { exempt_urls_.insert(url); }
 
@@ -60,7 +64,8 @@ class InvariantChecker {
   std::string limit_violation_;
   std::map<std::string, std::string> published_versions_;  // By URL.
   std::set<std::string> published_job_ids_;
-  std::set<std::string> cancelled_job_ids_;  // Since the last rollback.
+  std::set<std::string> lost_publisher_ids_;  // Jobs that the log lacked when they were published.
+  std::set<std::string> cancelled_job_ids_;   // Since the last rollback.
   std::set<std::string> exempt_urls_;
   std::set<uint64_t> segment_numbers_;
   std::map<std::string, uint64_t> record_counts_;  // By epoch id.

@@ -109,6 +109,7 @@ void ModelClient::handle_job_reply(const proto::ClientRequest& /*request*/,
   const proto::JobError& error = status.error();
   world_.checker.check_condition(
       absl::StrContains(error.message(), kInjectedFailure) ||
+          world_.checker.has_failed_on_unlogged_manifest(status) ||
           world_.input_checker.explains_error(error, *options_.input_options) ||
           (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
            (world_.event_counts.contains("fill_scratch") ||

@@ -178,9 +178,10 @@ void ModelSync::handle_job_reply(const proto::ClientRequest& request,
     job_id_ = status.job_id();
     return;
   }
-  world_.checker.check_condition(
-      status.state() != proto::FAILED || is_expected_error(status.error()),
-      "I8: a recoverable fault failed a job:", status.error().message());
+  world_.checker.check_condition(status.state() != proto::FAILED ||
+                                     is_expected_error(status.error()) ||
+                                     world_.checker.has_failed_on_unlogged_manifest(status),
+                                 "I8: a recoverable fault failed a job:", status.error().message());
   // A failed job is continued under the same transaction or under a new one.
   if (status.state() == proto::FAILED && !is_finishing_ && world_.loop.draw_percent(50)) return;
   const bool is_complete = world_.dataset_checker.is_committed(binding_.transaction_id()) &&
