@@ -1,7 +1,7 @@
 """The length of a record outside its key must not multiply the rounds of rebalancing.
 
 Sorts 1.2 million CSV records into 4,008 ranges, with and without one record of 2 KB. The control
-leaves that record out of both jobs. It takes a part of each range's slack, which costs a few rounds.
+leaves that record out of both jobs. It takes part of each range's slack, which costs a few rounds.
 """
 
 import json
