@@ -1,19 +1,30 @@
 # Bug 975: padding check misses pair after control bytes
 
-State: open
+State: fixed
 
 Class: wrong answer
 
-Cause: Keys of a read
-
-Known issue: `--unique` silently keeps a text id with both paddings if over 1/16 of the values before it in its range or read have a control byte, such as a leading tab.
-
 Found by the developer of the fix of bug 957, of which it is the remainder. Release 2.0 keeps both in every case.
+
+## Symptom
+
+`--unique` silently keeps a text id with both paddings if over 1/16 of the values before it in its range or read have a control byte, such as a leading tab.
 
 ## Cause
 
-`DuplicateRule::check_padding` (`src/output/duplicate_rule.cc`) decides when it meets the pair, from the groups so far. After 300 ids with a leading tab, it ignores the field for the next 4,500 groups. A fix would remember the pair and decide at the end of the range; that was not tried.
+`DuplicateRule::check_padding` (`src/output/duplicate_rule.cc`) decided when it met the pair, from the groups so far. Values with the same control byte sort together, and each counted as binary.
+
+## Fix
+
+A value counts as binary only for a control byte after the start that it shares with the previous value, so such a cluster counts once. A pair is remembered, and refused as soon as the share of binary values is at most 1/16.
+
+Remembering the pair alone passes the script, but not with many ranges, where the ids with a tab fill most of one. A field in which over 1/16 of the values vary in control bytes is binary by the documented rule.
+
+## Cost
+
+None in time. Random ids stay exempt, since each byte from the first difference on is still random.
 
 ## Tests
 
 - `tests/reproductions/regressions/bug_975_padding_check_misses_pair_after_control_bytes.py`
+- `test_text_with_two_paddings_is_refused_unless_it_is_exact` in `tests/integration/test_deduplication.py`

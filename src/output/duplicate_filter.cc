@@ -16,7 +16,6 @@ Result<DuplicateFilter::Bytes> DuplicateFilter::add_record(std::string_view key,
                                                            Bytes item) {
   if (has_group_) RS_RETURN_IF_ERROR(rule_.check_padding(group_start_, key));
   RS_ASSIGN_OR_RETURN(const bool is_new, is_new_record(key, record));
-  if (is_new) rule_.sample_group(key);
   if (rule_.keep == DuplicateRule::Keep::kLast) item = std::exchange(pending_item_, item);
   return is_new ? item : Bytes();
 }

@@ -99,34 +99,52 @@ std::optional<std::string> extract_text(std::string_view value, bool is_descendi
   return std::ranges::any_of(text, is_control) ? std::nullopt : std::optional(text);
 }
 
-}  // namespace
-
-void DuplicateRule::sample_group(std::string_view key) {
-  // Values that start with a control byte sort together, so the first groups are no fair sample.
-  const size_t weight = ++sampled_group_count <= kFullySampledGroupCount ? 1 : kSampleStride;
-  if (weight > 1 && sampled_group_count % kSampleStride != 0) return;
-  for (PaddedField& field : padded_fields) {
-    const std::string_view value = key.substr(std::min(field.key_offset, key.size()), field.length);
-    if (!extract_text(value, field.is_descending)) field.binary_count += weight;
-  }
+size_t find_difference(std::string_view left, std::string_view right) {
+  return std::ranges::mismatch(left, right).in1 - left.begin();
 }
 
-Status DuplicateRule::check_padding(std::string_view previous_key, std::string_view key) const {
+std::string_view get_value(const DuplicateRule::PaddedField& field, std::string_view key) {
+  return key.substr(std::min(field.key_offset, key.size()), field.length);
+}
+
+void sample_field(std::string_view previous_key, std::string_view key, size_t weight,
+                  DuplicateRule::PaddedField& field) {
+  const std::string_view value = get_value(field, key);
+  const std::string_view suffix =
+      value.substr(find_difference(value, get_value(field, previous_key)));
+  if (suffix.empty()) return;
+  field.sample_count += weight;
+  if (!extract_text(suffix, field.is_descending)) field.binary_count += weight;
+}
+
+// `offset` is that of the first byte in which the keys differ.
+bool differ_in_padding(const DuplicateRule::PaddedField& field, std::string_view previous_key,
+                       std::string_view key, size_t offset) {
+  if (offset < field.key_offset || offset >= field.key_offset + field.length ||
+      (previous_key[offset] ^ key[offset]) != ' ') {
+    return false;
+  }
+  const auto text = extract_text(get_value(field, key), field.is_descending);
+  return text && !text->empty() &&
+         text == extract_text(get_value(field, previous_key), field.is_descending);
+}
+
+}  // namespace
+
+void DuplicateRule::sample_keys(std::string_view previous_key, std::string_view key) {
+  for (PaddedField& field : padded_fields) sample_field(previous_key, key, /*weight=*/1, field);
+}
+
+Status DuplicateRule::check_padding(std::string_view previous_key, std::string_view key) {
   if (padded_fields.empty()) return {};
-  const auto [previous_byte, byte] = std::ranges::mismatch(previous_key, key);
-  if (previous_byte == previous_key.end() || byte == key.end()) return {};
-  const size_t offset = byte - key.begin();
-  for (const PaddedField& field : padded_fields) {
-    if (offset < field.key_offset || offset >= field.key_offset + field.length ||
-        (*previous_byte ^ *byte) != ' ' || field.binary_count * 16 > sampled_group_count) {
-      continue;
-    }
-    const auto text = extract_text(key.substr(field.key_offset, field.length), field.is_descending);
-    if (!text || text->empty() ||
-        text != extract_text(previous_key.substr(field.key_offset, field.length),
-                             field.is_descending)) {
-      continue;
-    }
+  const size_t offset = find_difference(previous_key, key);
+  if (offset >= std::min(previous_key.size(), key.size()) || offset >= groups.fixed_size) return {};
+  const size_t weight = ++group_count <= kFullySampledGroupCount ? 1 : kSampleStride;
+  for (PaddedField& field : padded_fields) {
+    if (weight == 1 || group_count % kSampleStride == 0)
+      sample_field(previous_key, key, weight, field);
+    field.has_two_paddings |= differ_in_padding(field, previous_key, key, offset);
+    if (!field.has_two_paddings || field.binary_count * 16 > field.sample_count) continue;
     return make_error(StatusCode::kInvalidArgument,
                       "--unique: two values of field={0} differ only in their padding, spaces in "
                       "one and NUL bytes in the other: pad the input alike, or if they are "

@@ -32,13 +32,16 @@ struct DuplicateRule {
     return groups.get_group(left_key) == groups.get_group(right_key);
   }
 
-  // Returns kInvalidArgument if the normalized keys of two consecutive groups first differ in the
-  // padding of a text. `read --key` takes them for one value, but they may be two binary ids.
-  Status check_padding(std::string_view previous_key, std::string_view key) const;
+  // Takes the normalized keys of two consecutive records. Returns kInvalidArgument if these or two
+  // earlier ones first differ in the padding of a text. `read --key` takes them for one value, but
+  // they may be two binary ids. So a field is exempt while over 1/16 of its samples are binary: a
+  // random byte is a control byte in 1/8 of cases.
+  Status check_padding(std::string_view previous_key, std::string_view key);
 
-  // Notes which padded fields are binary in the normalized key of a further group. check_padding
-  // ignores a field while over 1/16 of these are: a random byte is a control byte in 1/8 of cases.
-  void sample_group(std::string_view key);
+  // Samples the padded fields of two keys that need not be consecutive, as check_padding does. A
+  // sample is binary if a value has a control byte after the start that it shares with the previous
+  // one. Texts with the same control byte, such as a leading tab, sort together and so count once.
+  void sample_keys(std::string_view previous_key, std::string_view key);
 
   // A field of fixed width that may hold a padded text, and lacks the suffix `:exact`.
   struct PaddedField {
@@ -46,11 +49,13 @@ struct DuplicateRule {
     size_t key_offset = 0;
     size_t length = 0;
     bool is_descending = false;
+    size_t sample_count = 0;
     size_t binary_count = 0;
+    bool has_two_paddings = false;
   };
 
   std::vector<PaddedField> padded_fields;
-  size_t sampled_group_count = 0;
+  size_t group_count = 0;        // That check_padding has seen, less one.
   proto::Deduplication options;  // Canonical: equal for all spellings.
   sort::KeyGroups groups;
   Keep keep = Keep::kFirst;

@@ -329,6 +329,13 @@ def test_text_with_two_paddings_is_refused_unless_it_is_exact(cluster, storage, 
                                        for number in range(40))]
     assert "id:exact" in run_sort("dirty", text_ids + other_ids, "--unique", "depot,id", "--ranges",
                                   1, expected_status=1).stderr
+    # Values with a control byte are the majority, or precede the pair and end with it.
+    clustered_ids = [b"%c\t%02d" % (byte, number) for byte in b"0Z" for number in range(40)]
+    terminated_ids = [b"0%02d\r" % number for number in range(10)]
+    plain_ids = [b"%c%02d " % (byte, number) for byte in b"1BCDEF" for number in range(40)]
+    for name, ids in [("clustered", clustered_ids), ("terminated", terminated_ids + plain_ids)]:
+        assert "id:exact" in run_sort(name, text_ids + ids, "--unique", "depot,id", "--ranges", 1,
+                                      expected_status=1).stderr
     assert "id:exact" in run_sort("refused", text_ids, "--unique", "depot,id",
                                   expected_status=1).stderr
     run_sort("exact", text_ids, "--unique", "depot,id:exact")

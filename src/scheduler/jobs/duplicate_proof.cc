@@ -6,9 +6,8 @@ std::optional<std::string> verify_dropped_records(const proto::JobRecord& job,
                                                   const output::DuplicateRule& rule) {
   output::DuplicateRule sampled_rule = rule;
   for (const auto& [index, file] : job.accepted_files()) {
-    if (file.record_count() == 0) continue;
-    sampled_rule.sample_group(file.first_key());
-    sampled_rule.sample_group(file.last_key());
+    sampled_rule.sample_keys(file.first_key(), file.last_key());
+    sampled_rule.sample_keys(file.last_key(), file.first_key());
   }
   const std::string* previous_key = nullptr;
   for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
