@@ -317,6 +317,12 @@ std::string advise_inclusion(const proto::InputFile& file) {
          quote_argument(escape_glob(storage::get_base_name(file.url())));
 }
 
+bool is_included_by_name(const proto::InputOptions& options, const proto::InputFile& file) {
+  return file.is_included() &&
+         std::ranges::count(options.include_patterns(),
+                            escape_glob(storage::get_base_name(file.url()))) > 0;
+}
+
 std::string describe_bad_record(const proto::BadRecord& record, uint64_t first_line) {
   return text::describe_defect({record.line_index(), record.column(), record.message()},
                                first_line);

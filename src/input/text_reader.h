@@ -86,4 +86,7 @@ bool needs_plausibility_checks(const proto::InputFile& file);
 // Returns the end of a message that such a check gives.
 std::string advise_inclusion(const proto::InputFile& file);
 
+// Whether `options` follow that advice. A glob or a directory may be included for another reason.
+bool is_included_by_name(const proto::InputOptions& options, const proto::InputFile& file);
+
 }  // namespace rangesort::input

@@ -566,6 +566,8 @@ class PartitionPlanner {
     plan_.job_request->set_output_url(storage::join_url(view_.root_url, output_path));
     plan_.job_request->mutable_dataset()->set_root_url(view_.root_url);
     plan_.job_request->mutable_dataset()->set_dataset_id(view_.snapshot.settings().dataset_id());
+    plan_.job_request->mutable_dataset()->set_is_first_of_series(
+        is_first_of_series(view_, request_));
   }
 
   void set_transaction(proto::Transaction transaction) {

@@ -83,6 +83,13 @@ void inherit_text_format(const dataset::PartitionView& view, proto::JobRequest& 
   }
 }
 
+bool is_first_of_series(const dataset::PartitionView& view, const proto::JobRequest& request) {
+  return std::ranges::none_of(view.snapshot.partitions(), [&](const proto::Partition& other) {
+    return other.series() == view.partition.series() && dataset::has_live_records(other) &&
+           dataset::can_merge_formats(request, other.request());
+  });
+}
+
 Status check_series_format(const dataset::PartitionView& view, const proto::JobRequest& request) {
   const proto::Partition* const other = find_series_format(view);
   if (other == nullptr || dataset::can_merge_formats(request, other->request()) ||
@@ -92,9 +99,12 @@ Status check_series_format(const dataset::PartitionView& view, const proto::JobR
   }
   return make_error(
       StatusCode::kInvalidArgument,
-      "it would have {}, but partition={} has {}, and no read could merge the two; restore the "
+      "it would have {}, but partition={} has {}, and no read could merge the two; {}restore the "
       "former options, or sort into another root",
-      describe_format(request), other->name(), describe_format(other->request()));
+      describe_format(request), other->name(), describe_format(other->request()),
+      dataset::has_live_records(*other) ? ""
+                                        : "if its first job has failed, first sync that partition "
+                                          "with the new options; otherwise ");
 }
 
 }  // namespace rangesort::sync

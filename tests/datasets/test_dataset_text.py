@@ -3,6 +3,8 @@
 import itertools
 import json
 import random
+import re
+import shlex
 
 import pytest
 
@@ -237,3 +239,33 @@ def test_standalone_output_is_adopted(cluster):
     dataset.run_sync()
     dataset.check_rows([a, late])
     assert dataset.verify_records()["input_record_count"] == 600
+
+
+@pytest.mark.parametrize("options", [(), ("--include", "*.jsonl")], ids=["plain", "included"])
+def test_first_output_of_a_series_needs_each_key_field(cluster, options):
+    def run_sync(key, expected_status):
+        return dataset.run_sync("--key", key, *options, expected_status=expected_status)
+
+    dataset = TextDataset(cluster, "jsonl")
+    dataset.write_content("d1/a.jsonl", b'{"id":"P1"}\n{"id":"P2"}\n')
+    assert "--include a.jsonl" in run_sync("id,time:int", 1).stderr
+    dataset.write_content("d2/a.jsonl", b'{"id":"P3"}\n')
+    dataset.write_content("d2/b.jsonl", b'{"id":"P4","time":1}\n')
+    assert "has the key's field tme" in run_sync("id,tme:int", 1).stderr
+    # It commits only d2, whose failed job has left its transaction open.
+    assert "first sync that partition" in run_sync("id,time:int", INCOMPLETE).stderr
+    dataset.write_content("d2/late.jsonl", b'{"id":"P5"}\n')
+    run_sync("id,time:int", 0)
+    assert dataset.run_read("--unique", "id,time", "--strict").stdout.count(b"\n") == 5
+
+
+def test_inclusion_by_name_starts_a_series_without_an_optional_key_field(cluster):
+    dataset = TextDataset(cluster, "jsonl")
+    dataset.write_content("d1/a[1].jsonl", b'{"id":"P1"}\n')
+    dataset.write_content("d1/b.jsonl", b'{"id":"P2"}\n')
+    error = dataset.run_sync("--key", "id,time:int", expected_status=1).stderr
+    option = shlex.split(re.search(r"pass (--include \S+)", error)[1])
+    dataset.run_sync("--key", "id,time:int", *option)
+    dataset.write_content("d2/c.jsonl", b'{"id":"P3"}\n')
+    dataset.run_sync("--key", "id,time:int")
+    assert dataset.run_read("--strict").stdout.count(b"\n") == 3

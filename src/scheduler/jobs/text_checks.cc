@@ -49,13 +49,16 @@ std::string describe_absent_field(const text::TextFormat& format, size_t field_i
 
 // Returns the index of the first key field that no record has, or one past the key's fields.
 size_t find_field_absent_from_job(const proto::JobRecord& job) {
-  // A dataset's job may have only a few late records. An earlier output has shown that its key is
-  // right, whether it is merged or mapped. Release 2.0 marked only the merged ones.
-  const auto has_job_key = [](const proto::InputFile& file) {
-    return file.has_job_key() || file.has_sorted_range();
+  // A later job of a series may have only a few late records. An earlier output has shown that its
+  // key is right, whether it is merged or mapped. Release 2.0 marked only the merged ones.
+  const proto::JobRequest& request = job.request();
+  const auto confirms_key = [&](const proto::InputFile& file) {
+    return file.has_job_key() || file.has_sorted_range() ||
+           (request.has_dataset() && input::is_included_by_name(request.input_options(), file));
   };
   const proto::PinnedInputs inputs(job);
-  if (job.request().has_dataset() || std::ranges::any_of(inputs.get_files(), has_job_key)) {
+  if ((request.has_dataset() && !request.dataset().is_first_of_series()) ||
+      std::ranges::any_of(inputs.get_files(), confirms_key)) {
     return text::kMaxKeyFieldCount;
   }
   uint64_t present_field_mask = 0;
@@ -65,10 +68,14 @@ size_t find_field_absent_from_job(const proto::JobRecord& job) {
   return std::countr_one(present_field_mask);
 }
 
-// No option accepts a field that the whole input lacks, unless lines have it as an empty one.
-std::string advise_for_empty_field(const text::TextFormat& format, const proto::InputFile& file) {
-  if (format.kind != text::FormatKind::kLines || file.is_included()) return "";
-  return "; an empty field counts as missing" + input::advise_inclusion(file);
+// No option accepts a field that the whole input lacks, unless a dataset's later files may have it,
+// or lines have it as an empty one.
+std::string advise_for_absent_field(const proto::JobRequest& request,
+                                    const text::TextFormat& format, const proto::InputFile& file) {
+  if (format.kind == text::FormatKind::kLines && !file.is_included()) {
+    return "; an empty field counts as missing" + input::advise_inclusion(file);
+  }
+  return request.has_dataset() ? input::advise_inclusion(file) : "";
 }
 
 }  // namespace
@@ -91,7 +98,7 @@ std::vector<proto::BadFile> find_files_without_key(const proto::JobRecord& job) 
     }
     if (!job_field_index) job_field_index = find_field_absent_from_job(job);
     const std::string advice = *job_field_index < format.key.size()
-                                   ? advise_for_empty_field(format, current)
+                                   ? advise_for_absent_field(job.request(), format, current)
                                    : input::advise_inclusion(current);
     files.push_back(
         make_bad_file(current.url(), describe_absent_field(format, field_index, count) + advice));
@@ -168,7 +175,7 @@ std::optional<proto::JobError> check_text_input(const proto::JobRecord& job,
   const proto::PinnedInputs inputs(job);
   return create_malformed_error(request.input_urls(0),
                                 describe_absent_field(format, field_index, counts.record_count()) +
-                                    advise_for_empty_field(format, inputs.get_file(0)));
+                                    advise_for_absent_field(request, format, inputs.get_file(0)));
 }
 
 }  // namespace rangesort::scheduler
