@@ -8,6 +8,7 @@
 
 #include "base/file_version.h"
 #include "base/shell_quoting.h"
+#include "dataset/distant_candidates.h"
 #include "dataset/name_conflicts.h"
 #include "dataset/partition_order.h"
 #include "dataset/pending_changes.h"
@@ -27,9 +28,6 @@ namespace {
 
 using provenance::Relation;
 using State = KnownSource::State;
-
-// More distant sources that start or end alike share a header or a trailer.
-constexpr size_t kMaxDistantCandidateCount = 8;
 
 provenance::CandidateFilter make_candidate_filter(std::span<FileFacts* const> files) {
   std::vector<const proto::SourceFile*> sources;
@@ -392,33 +390,17 @@ class SourceLookup {
 
   Status match_distant_rows(std::span<FileFacts* const> files) {
     if (near_partitions_.size() == shared_partitions_.size()) return {};
-    absl::flat_hash_map<uint64_t, std::vector<SourceKey>> keys_by_checksum;
-    for (const FileFacts* const facts : files) {
-      const auto [head, tail] = provenance::compute_end_checksums(facts->file->digest());
-      for (const uint64_t checksum : {head, tail}) keys_by_checksum.try_emplace(checksum);
-    }
-    keys_by_checksum.erase(0);
+    DistantCandidates candidates;
+    for (const FileFacts* const facts : files) candidates.add_file(facts->file->digest());
     for (const proto::Partition* const partition : shared_partitions_) {
-      if (keys_by_checksum.empty() || std::ranges::count(near_partitions_, partition) > 0) continue;
+      if (!candidates.has_samples() || std::ranges::count(near_partitions_, partition) > 0)
+        continue;
       for (const std::string& table_id : view_.list_table_ids(*partition)) {
         RS_ASSIGN_OR_RETURN(const auto entries, read_end_index(view_.root_url, table_id, &reader_));
-        for (uint32_t index = 0; index < entries.size(); ++index) {
-          for (const uint64_t checksum : {entries[index].head, entries[index].tail}) {
-            const auto candidates = keys_by_checksum.find(checksum);
-            if (candidates == keys_by_checksum.end()) continue;
-            candidates->second.emplace_back(table_id, index);
-            if (candidates->second.size() > kMaxDistantCandidateCount) {
-              keys_by_checksum.erase(candidates);
-            }
-          }
-        }
+        candidates.add_table(table_id, entries);
       }
     }
-    std::set<SourceKey> keys;
-    for (const auto& [checksum, candidates] : keys_by_checksum) {
-      keys.insert(candidates.begin(), candidates.end());
-    }
-    RS_ASSIGN_OR_RETURN(const auto rows_by_key, read_rows(view_.root_url, keys));
+    RS_ASSIGN_OR_RETURN(const auto rows_by_key, read_rows(view_.root_url, candidates.list_keys()));
     Rows rows;
     for (const auto& [key, row] : rows_by_key) {
       if (!changed_keys_.contains(key)) rows.emplace_back(key, &row);

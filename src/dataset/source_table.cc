@@ -21,7 +21,7 @@ constexpr std::string_view kEndIndexSuffix = ".ends";
 
 // An index file is an array of these structures.
 static_assert(std::endian::native == std::endian::little && sizeof(UrlIndexEntry) == 32 &&
-              sizeof(provenance::EndChecksums) == 16);
+              sizeof(provenance::EndChecksums) == 32);
 
 uint64_t hash_text(std::string_view text, uint64_t seed = 0) {
   return sort::hash_bytes(std::as_bytes(std::span(text)), seed);

@@ -28,6 +28,8 @@
 // - `files[].ordered_checksum`: Depends on the order of the records too.
 // - `files[].unquoted_difference`: Only of CSV or TSV with quote characters. What
 //   `identity_checksum` gains if the records lose them.
+// - `files[].unquoted_sketch`: Likewise, the first 64 entries that `sketch` would then have. Absent
+//   if the list would exceed 384 MiB with them and the windows.
 // - `files[].output`: The earlier output whose range this is. Such a file is no source.
 // - `inherited_sources`: The earlier outputs' sources, in the form of `files`.
 // - `unknown_sources`: URLs of earlier outputs whose sources are unknown, or that were read only in
@@ -121,6 +123,10 @@ void encode_digest(const proto::ContentDigest& digest, Samples samples, ObjectWr
                                                          : provenance::get_base_sketch(digest)));
     element.add_bytes("segment_hashes",
                       encode_base64_hashes(provenance::make_span(digest.segment_hashes())));
+    if (samples.has_windows && !digest.unquoted_sketch().empty()) {
+      element.add_bytes("unquoted_sketch",
+                        encode_base64_hashes(provenance::get_unquoted_sketch(digest)));
+    }
     if (samples.has_windows && digest.has_windows()) {
       element.add_number("window_size_bits", digest.windows().size_bits());
       element.add_bytes("window_hashes",
@@ -211,6 +217,7 @@ void decode_file(const JsonField& element, File& file) {
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   decode_base64_hashes(element.get_optional("sketch"), *digest.mutable_sketch());
+  decode_base64_hashes(element.get_optional("unquoted_sketch"), *digest.mutable_unquoted_sketch());
   decode_base64_hashes(element.get_optional("segment_hashes"), *digest.mutable_segment_hashes());
   if (element.has_member("window_hashes")) {
     proto::WindowSamples& windows = *digest.mutable_windows();
@@ -285,7 +292,8 @@ Samples select_samples(const auto& files, const proto::Provenance& provenance) {
   const auto add_file = [&](const auto& file) {
     extra_count += std::max(file.digest().sketch_size() - provenance::kSketchSize, 0);
     list_bytes +=
-        get_list_entry_bytes(file.url()) + uint64_t{6} * file.digest().windows().hashes_size();
+        get_list_entry_bytes(file.url()) + uint64_t{6} * (file.digest().windows().hashes_size() +
+                                                          file.digest().unquoted_sketch_size());
   };
   for (const proto::InputFile& file : files) add_file(file);
   for (const proto::SourceFile& file : provenance.inherited_sources()) add_file(file);

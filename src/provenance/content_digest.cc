@@ -88,6 +88,13 @@ void add_sketch_entry(uint32_t entry, proto::ContentDigest& digest) {
   return std::max(segment_hash, static_cast<uint32_t>(max_value >> 32));
 }
 
+// Returns a digest that has only `sketch`, and takes no extra entries.
+proto::ContentDigest make_sketch_digest(std::span<const uint32_t> sketch) {
+  proto::ContentDigest digest;
+  digest.mutable_sketch()->Add(sketch.begin(), sketch.end());
+  return digest;
+}
+
 // Returns the smallest hash so far of the last segment or the one after it.
 uint32_t& find_or_add_segment(uint32_t segment_index, proto::ContentDigest& digest) {
   HashList& hashes = *digest.mutable_segment_hashes();
@@ -216,7 +223,11 @@ uint64_t TextDigester::add_record(std::string_view record, uint64_t offset) {
   const uint64_t count = digest_.record_count();
   digest_.set_record_count(count + 1);
   digest_.set_checksum(digest_.checksum() + record_hash);
-  const uint64_t hash = add_identity(record, record_hash, offset);
+  const auto [hash, unquoted_hash] = add_identity(record, record_hash, offset);
+  if (unquoted_digest_ ? static_cast<uint32_t>(unquoted_hash) <= max_unquoted_hash_
+                       : unquoted_hash != hash) {
+    sample_unquoted_hash(unquoted_hash);
+  }
   if (count == 0) {
     extend_windows(offset, *digest_.mutable_windows());
   } else {
@@ -245,16 +256,22 @@ void TextDigester::add_rejected_record(std::string_view record, uint64_t offset)
                offset);
 }
 
-uint64_t TextDigester::add_identity(std::string_view record, uint64_t hash, uint64_t offset) {
+TextDigester::IdentityHashes TextDigester::add_identity(std::string_view record, uint64_t hash,
+                                                        uint64_t offset) {
   digest_.set_ordered_checksum(digest_.ordered_checksum() +
                                mix_bits(hash + kIndexMultiplier * offset));
   if (record.ends_with("\r\n")) hash = hash_with_line_feeds(record);
   digest_.set_identity_checksum(digest_.identity_checksum() + hash);
-  if (has_quoted_fields_ && record.find('"') != std::string_view::npos) {
-    digest_.set_unquoted_difference(digest_.unquoted_difference() + hash_without_quotes(record) -
-                                    hash);
-  }
-  return hash;
+  if (!has_quoted_fields_ || record.find('"') == std::string_view::npos) return {hash, hash};
+  const uint64_t unquoted_hash = hash_without_quotes(record);
+  digest_.set_unquoted_difference(digest_.unquoted_difference() + unquoted_hash - hash);
+  return {hash, unquoted_hash};
+}
+
+void TextDigester::sample_unquoted_hash(uint64_t hash) {
+  if (!unquoted_digest_) unquoted_digest_ = make_sketch_digest(get_base_sketch(digest_));
+  uint32_t unused_segment_hash = 0;
+  max_unquoted_hash_ = sample_hash(hash, unused_segment_hash, *unquoted_digest_);
 }
 
 uint64_t TextDigester::hash_without_quotes(std::string_view record) {
@@ -275,6 +292,7 @@ proto::ContentDigest TextDigester::take_digest() {
        ++index) {
     digest_.add_tail_hashes(tail_hashes_[index % kTailRecordCount]);
   }
+  if (unquoted_digest_) *digest_.mutable_unquoted_sketch() = unquoted_digest_->sketch();
   // Without a segment, it would be a legacy digest.
   if (count == 0) digest_.add_segment_hashes(UINT32_MAX);
   return std::move(digest_);
@@ -303,6 +321,11 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
     total.mutable_head_hashes()->MergeFrom(legacy_next.head_hashes());
     total.mutable_body_hashes()->MergeFrom(legacy_next.body_hashes());
     return;
+  }
+  if (!total.unquoted_sketch().empty() || !next.unquoted_sketch().empty()) {
+    proto::ContentDigest unquoted = make_sketch_digest(get_unquoted_sketch(total));
+    for (const uint32_t entry : get_unquoted_sketch(next)) add_sketch_entry(entry, unquoted);
+    *total.mutable_unquoted_sketch() = unquoted.sketch();
   }
   limit_extra_entries(total, next.max_extra_entry());
   for (const uint32_t entry : next.sketch()) add_sketch_entry(entry, total);

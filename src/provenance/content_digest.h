@@ -7,6 +7,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -52,6 +53,13 @@ inline std::span<const uint32_t> get_base_sketch(const proto::ContentDigest& dig
   return make_span(digest.sketch()).first(std::min(digest.sketch_size(), kSketchSize));
 }
 
+// Returns the base sketch that the records would have without their CSV quote characters. A digest
+// of release 2.0 has only that with them.
+inline std::span<const uint32_t> get_unquoted_sketch(const proto::ContentDigest& digest) {
+  return digest.unquoted_sketch().empty() ? get_base_sketch(digest)
+                                          : make_span(digest.unquoted_sketch());
+}
+
 // The job's sketches then have about 16 times the square root of its record count as extra
 // entries, and at most a million. See also set_window_limits.
 proto::SampleRates compute_sample_rates(uint64_t input_bytes, uint32_t record_bytes,
@@ -84,15 +92,23 @@ class TextDigester {
   proto::ContentDigest take_digest();
 
  private:
-  // Returns the record's term of identity_checksum.
-  uint64_t add_identity(std::string_view record, uint64_t hash, uint64_t offset);
+  struct IdentityHashes {
+    uint64_t hash;  // The record's term of identity_checksum.
+    uint64_t unquoted_hash;
+  };
 
+  IdentityHashes add_identity(std::string_view record, uint64_t hash, uint64_t offset);
   uint64_t hash_without_quotes(std::string_view record);
+  // Requires: digest_ has not sampled that record yet.
+  void sample_unquoted_hash(uint64_t hash);
 
   bool starts_file_;
   bool has_quoted_fields_;
   std::string unquoted_record_;  // A workspace.
   proto::ContentDigest digest_;
+  // Only its sketch, from the first record with a quote character on.
+  std::optional<proto::ContentDigest> unquoted_digest_;
+  uint32_t max_unquoted_hash_ = UINT32_MAX;
   std::array<uint32_t, kTailRecordCount> tail_hashes_{};  // By record_count, cyclically.
   uint64_t next_segment_start_ = 0;
   uint32_t max_sampled_hash_ = 0;

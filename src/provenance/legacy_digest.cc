@@ -16,6 +16,7 @@ constexpr uint32_t kLastBodySegmentIndex = kHeadRecordCount + 7 * kSegmentsPerDo
 proto::ContentDigest convert_to_legacy_digest(const proto::ContentDigest& digest) {
   proto::ContentDigest legacy = digest;
   legacy.clear_sketch();
+  legacy.clear_unquoted_sketch();
   legacy.clear_windows();
   legacy.clear_max_extra_entry();
   legacy.clear_segment_hashes();

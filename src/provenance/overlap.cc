@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "base/compressed_name.h"
@@ -40,6 +41,8 @@ Hashes get_segment_hashes(const proto::ContentDigest& digest) {
                                   : make_span(digest.segment_hashes()).subspan(1);
 }
 
+constexpr auto is_unique_entry = [](uint32_t entry) { return (entry & kRepeatedRecordFlag) == 0; };
+
 bool has_one_record(const proto::ContentDigest& digest) {
   return digest.record_count() == 1 || digest.checksum() == digest.first_record_checksum();
 }
@@ -54,6 +57,9 @@ struct SketchSample {
   bool has_unique_share(double min_share) const {
     return unique_count >= kMinSharedSketchCount &&
            unique_count >= min_share * (present_count + absent_count);
+  }
+  bool is_unanimous() const {
+    return unique_count >= kMinUnanimousSketchCount && absent_count == 0;
   }
 };
 
@@ -139,11 +145,15 @@ bool is_contained(const proto::SourceFile& file, const proto::SourceFile& other)
       sample_sketch(make_span(file.digest().sketch()), make_span(other.digest().sketch()));
   // Extra entries give many more pairs a small sample, in which a reference block may be a
   // majority.
-  if (sample.has_unique_share(0.75) ||
-      (sample.unique_count >= kMinUnanimousSketchCount && sample.absent_count == 0) ||
+  if (sample.has_unique_share(0.75) || sample.is_unanimous() ||
       sample_sketch(get_base_sketch(file.digest()), get_base_sketch(other.digest()))
           .has_unique_share(0.5)) {
     return true;
+  }
+  if (!file.digest().unquoted_sketch().empty() || !other.digest().unquoted_sketch().empty()) {
+    const SketchSample unquoted_sample =
+        sample_sketch(get_unquoted_sketch(file.digest()), get_unquoted_sketch(other.digest()));
+    if (unquoted_sample.has_unique_share(0.5) || unquoted_sample.is_unanimous()) return true;
   }
   if (file.size_bytes() <= other.size_bytes() &&
       (sample.present_count > 0 || sample.absent_count < kMinDisjointSketchCount) &&
@@ -195,6 +205,9 @@ EndChecksums compute_end_checksums(const proto::ContentDigest& digest) {
   if (hashes.size() >= kHeadHashCount && !is_filler(hashes.first(kHeadHashCount))) {
     checksums.head = XXH3_64bits(hashes.data(), kHeadHashCount * sizeof(uint32_t));
   }
+  auto entries = get_unquoted_sketch(digest) | std::views::filter(is_unique_entry) |
+                 std::views::take(checksums.sketch_entries.size());
+  std::ranges::copy(entries, checksums.sketch_entries.begin());
   return checksums;
 }
 
@@ -224,8 +237,8 @@ void compute_index_keys(const proto::SourceFile& file, std::vector<IndexKey>& ke
     }
     keys.resize(count);
   };
-  add_samples(digest.sketch(), kSketch,
-              [](uint32_t entry) { return (entry & kRepeatedRecordFlag) == 0; });
+  add_samples(digest.sketch(), kSketch, is_unique_entry);
+  add_samples(digest.unquoted_sketch(), kSketch, is_unique_entry);
   add_samples(digest.windows().hashes(), kWindow,
               [](uint32_t hash) { return hash != kEmptyWindowHash; });
   size_t index = 0;

@@ -4,6 +4,7 @@
 // No function performs I/O.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 #include <tuple>
@@ -39,6 +40,9 @@ VersionIdentity get_version_identity(const File& file) {
 struct EndChecksums {
   uint64_t head = 0;
   uint64_t tail = 0;
+  // For a copy that has changed at both ends: the first entries of the unquoted sketch whose
+  // records occur once, or 0.
+  std::array<uint32_t, 4> sketch_entries{};
 };
 EndChecksums compute_end_checksums(const proto::ContentDigest& digest);
 

@@ -139,6 +139,72 @@ TEST(OverlapTest, SourceOfRelease10IsEqualToItsVersion) {
   EXPECT_EQ(compare_both_ways(legacy, file), kDifferent);
 }
 
+// Has the rows from `first_id` to before `end_id`, with quotes in those from `first_quoted_id` on.
+proto::SourceFile make_csv_source(int first_id, int end_id, int first_quoted_id,
+                                  int part_row_count = 1000) {
+  proto::SourceFile file;
+  file.set_url(fmt::format("/in/{}-{}-{}.csv", first_id, end_id, first_quoted_id));
+  for (int first = first_id; first < end_id; first += part_row_count) {
+    TextDigester digester(/*starts_file=*/first == first_id, make_sketch_rates(0.1),
+                          /*has_quoted_fields=*/true);
+    for (int id = first; id < std::min(end_id, first + part_row_count); ++id) {
+      const std::string row = fmt::format("{0}P{1}{0},7\n", id < first_quoted_id ? "" : "\"", id);
+      digester.add_record(row, file.size_bytes());
+      file.set_size_bytes(file.size_bytes() + row.size());
+    }
+    if (first == first_id) {
+      *file.mutable_digest() = digester.take_digest();
+    } else {
+      append_digest(*file.mutable_digest(), digester.take_digest());
+    }
+  }
+  finish_digest(*file.mutable_digest());
+  return file;
+}
+
+TEST(OverlapTest, UnquotedSketchIsIndependentOfQuotesAndParts) {
+  const proto::SourceFile plain = make_csv_source(0, 3000, 3000);
+  EXPECT_TRUE(plain.digest().unquoted_sketch().empty());
+  for (const int first_quoted_id : {0, 1, 1500, 2999}) {
+    for (const int part_row_count : {20, 1000, 3000}) {
+      const proto::SourceFile file = make_csv_source(0, 3000, first_quoted_id, part_row_count);
+      EXPECT_TRUE(std::ranges::equal(make_span(file.digest().unquoted_sketch()),
+                                     get_base_sketch(plain.digest())))
+          << "first_quoted_id=" << first_quoted_id << " part_row_count=" << part_row_count;
+    }
+  }
+}
+
+TEST(OverlapTest, FindsChangedCopyWithOtherQuoting) {
+  struct TestCase {
+    std::string_view name;
+    int first_id;
+    int end_id;
+    Relation expected_relation;
+  };
+  const TestCase test_cases[] = {
+      {"grown by one", 0, 3001, kOverlapping},  {"doubled", 0, 6000, kOverlapping},
+      {"cut", 0, 2000, kOverlapping},           {"changed at both ends", 300, 3300, kOverlapping},
+      {"shared tenth", 2700, 5700, kDifferent}, {"unrelated", 3000, 6000, kDifferent},
+  };
+  for (const auto& [name, first_id, end_id, expected_relation] : test_cases) {
+    SCOPED_TRACE(name);
+    EXPECT_EQ(
+        compare_both_ways(make_csv_source(0, 3000, 0), make_csv_source(first_id, end_id, end_id)),
+        expected_relation);
+    EXPECT_EQ(
+        compare_both_ways(make_csv_source(0, 3000, 3000), make_csv_source(first_id, end_id, 0)),
+        expected_relation);
+  }
+}
+
+TEST(OverlapTest, DISABLED_FindsUnquotedCopyOfSourceOfRelease20) {
+  proto::SourceFile stored = make_csv_source(0, 3000, 0);
+  stored.mutable_digest()->clear_unquoted_difference();
+  stored.mutable_digest()->clear_unquoted_sketch();
+  EXPECT_EQ(compare_sources(stored, make_csv_source(0, 3000, 3000)), kOverlapping) << "known bug";
+}
+
 TEST(OverlapTest, EqualChecksumsAloneDoNotMakeFilesEqual) {
   const proto::SourceFile file = make_source(make_records(0, 100), 0);
   proto::SourceFile other = make_source(make_records(100, 100), 1);

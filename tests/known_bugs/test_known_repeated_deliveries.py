@@ -5,7 +5,7 @@ import datetime
 import numpy as np
 
 from support.datasets import Dataset, make_scans
-from support.known_bug import expect_bug, mark_known_bug
+from support.known_bug import check_disabled_unit_test, expect_bug, mark_known_bug
 from support.records import KEY, RECORD_SIZE
 
 DAYS = [str(datetime.date(2027, 3, 1) + datetime.timedelta(index)) for index in range(34)]
@@ -33,6 +33,11 @@ def test_grown_copy_with_other_quoting_is_not_sorted(cluster, storage):
     assert exit_status in (0, 4)
     with expect_bug():
         assert exit_status == 4
+
+
+@mark_known_bug(883)
+def test_unquoted_copy_of_a_source_of_release_2_0_is_found():
+    check_disabled_unit_test("provenance", "FindsUnquotedCopyOfSourceOfRelease20")
 
 
 @mark_known_bug(961)
