@@ -19,3 +19,7 @@ Each listing reads those files, which have 0.8% of the input's size. The test is
 ## What remains
 
 A listing of S3 has no metadata, so those checksums need one more request for each object in each listing. That was not built. The store has verified `x-amz-checksum-*` against the bytes that it received, so those show only later damage inside the store. User metadata such as rclone's `md5chksum` could show a wrong upload.
+
+## Later attempt
+
+It was examined and not built. A map's GET returns the metadata without a further request, but the expected hashes come from the listing, and the split ids and the seal depend on them. Hashes that a map discovers would need a path through the storage interface and the map's report.

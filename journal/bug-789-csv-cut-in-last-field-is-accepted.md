@@ -21,6 +21,10 @@ one depot among others, every night. A checksum file or compression tells them a
 
 It holds for one file, unless the cut is inside quotes. `--expect-records` does not help, since the count is unchanged; the text above is corrected. Left to try: a dataset reports an unterminated file if the earlier deliveries under that name were all terminated.
 
+## Later attempt
+
+Comparing with earlier deliveries was examined and not built. Digests do not record whether the last terminator was present, so no stored source could be compared. A depot that changes its exporter and one whose upload was cut still give the same two files, and a standalone job has no earlier delivery.
+
 ## Tests
 
 - `tests/reproductions/user/bug_789_csv_cut_in_last_field_is_accepted.py`

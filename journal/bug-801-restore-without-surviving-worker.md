@@ -24,6 +24,10 @@ workers, but no new ones.
 
 Refuted. The histories are equal only because `cancel` records nothing outside the state. Left to try: it also writes a marker with the job's id and submission time beside the staging directory, and the publisher reads that. The output's storage is not restored with the state, so this covers new workers too. The marker would need a retention.
 
+## Later attempt
+
+The marker was examined and not built. Every standalone job would read it before its publication, which adds a request to the critical path, and `cancel` would need the output's storage to be available before it could confirm.
+
 ## Tests
 
 - `test_restore_that_no_worker_survives_publishes_no_cancelled_job`

@@ -24,6 +24,10 @@ What remains is `b"ABC"`, which is both the binary id 0x41424300 and a text that
 
 The argument is equal in both cases, but the package sees the records. Left to try: raise if a short `bytes` key matches both paddings, as `--unique` does since bug 635, and let `str` mean both. That makes the wrong answer an error.
 
+## Later attempt
+
+Two designs were examined and not built. Raising when a `bytes` key matches both paddings refuses `key=b"P123"` over depots that pad differently, which the manual promises to work. Treating only a `numpy.bytes_` as exact misses `tolist()`, which gives plain `bytes`, and silently finds nothing for a user's own array of text ids in records that are padded with spaces.
+
 ## Tests
 
 - `tests/reproductions/clients/bug_830_array_key_selects_other_parcels.py`
