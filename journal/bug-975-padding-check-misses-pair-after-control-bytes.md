@@ -22,7 +22,7 @@ Remembering the pair alone passes the script, but not with many ranges, where th
 
 ## Cost
 
-None in time. Random ids stay exempt, since each byte from the first difference on is still random.
+None in time. False refusals: none in 24 sorts of up to 3 million random ids of 4 bytes, dense, sparse and little-endian, into 2 and 40 ranges. Dense ids at intervals of 0x20 above 0x20202000 now always need `:exact`; before, that depended on where a range started.
 
 ## Tests
 
