@@ -30,3 +30,7 @@ Recording them in the commit would be exact, but the coordinator would need the 
 | A new member of a `pending` change (chosen) | Changes no job. The existing comparison of a plan with the open transaction does the rest. |
 
 These were rejected by reasoning; only the last was built.
+
+## The simulator's model
+
+Its sync now plans `late` entries. A seed then showed a flaw of the model, not of the command: it took a job that added nothing for the end of the work, although a continued job keeps its earlier files. The command plans again after each job, and the model now needs a second such job.

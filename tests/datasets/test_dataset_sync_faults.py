@@ -377,3 +377,19 @@ def test_exclusion_is_recorded_beside_an_open_transaction(cluster, is_named, has
         dataset.deliver_file(f"{FIRST}/test.dat")
     dataset.run_sync()
     dataset.check_records(parts, "--strict")
+
+
+def test_only_late_file_that_changes_after_the_plan_is_sorted_by_the_same_command(cluster):
+    cluster.start(1)
+    dataset = Dataset(cluster)
+    first = dataset.deliver_file(f"{FIRST}/a.dat")
+    dataset.run_sync()
+    dataset.deliver_file(f"{FIRST}/late.dat")
+    gate = cluster.create_gate()
+    sync = dataset.start_sync(faults=gate.make_rule("dataset.after_begin"))
+    sync.wait_for_fault("dataset.after_begin")
+    late = dataset.deliver_file(f"{FIRST}/late.dat", make_scans(600))
+    gate.open()
+    assert sync.wait_for_exit() == 0
+    dataset.check_records([first, late], "--strict")
+    assert dataset.list_outputs() == [FIRST, f"{FIRST}-late-1"]

@@ -184,8 +184,10 @@ void ModelSync::handle_job_reply(const proto::ClientRequest& request,
                                  "I8: a recoverable fault failed a job:", status.error().message());
   // A failed job is continued under the same transaction or under a new one.
   if (status.state() == proto::FAILED && !is_finishing_ && world_.loop.draw_percent(50)) return;
+  // A continued job may keep its earlier files, so only the job after it shows that none is left.
   const bool is_complete = world_.dataset_checker.is_committed(binding_.transaction_id()) &&
-                           status.error().reason() == kReasonAllSorted;
+                           status.error().reason() == kReasonAllSorted && is_finishing_ &&
+                           std::exchange(has_ended_empty_job_, true);
   outcome_ = is_complete ? Outcome::kHasNoWork : Outcome::kEnded;
 }
 

@@ -35,6 +35,7 @@ class ModelSync final : public ModelClient {
   std::string output_url_;
   Outcome outcome_ = Outcome::kEnded;
   bool is_finishing_ = false;
+  bool has_ended_empty_job_ = false;  // Since finish_partition.
   bool has_succeeded_ = false;
 };
 
