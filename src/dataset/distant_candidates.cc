@@ -1,7 +1,6 @@
 #include "dataset/distant_candidates.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "provenance/content_digest.h"
 
@@ -27,7 +26,7 @@ void DistantCandidates::add_file(const proto::ContentDigest& digest) {
   }
   for (const std::span<const uint32_t> sketch :
        {provenance::get_base_sketch(digest), provenance::get_unquoted_sketch(digest)}) {
-    for (const uint32_t entry : sketch | std::views::take(kSearchedEntryCount)) {
+    for (const uint32_t entry : sketch.first(std::min(sketch.size(), kSearchedEntryCount))) {
       if (entry != 0) files_by_entry_.try_emplace(entry, file_count_);
     }
   }

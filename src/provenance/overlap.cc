@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <ranges>
 #include <span>
 
 #include "base/compressed_name.h"
@@ -205,9 +204,11 @@ EndChecksums compute_end_checksums(const proto::ContentDigest& digest) {
   if (hashes.size() >= kHeadHashCount && !is_filler(hashes.first(kHeadHashCount))) {
     checksums.head = XXH3_64bits(hashes.data(), kHeadHashCount * sizeof(uint32_t));
   }
-  auto entries = get_unquoted_sketch(digest) | std::views::filter(is_unique_entry) |
-                 std::views::take(checksums.sketch_entries.size());
-  std::ranges::copy(entries, checksums.sketch_entries.begin());
+  size_t entry_count = 0;
+  for (const uint32_t entry : get_unquoted_sketch(digest)) {
+    if (entry_count == checksums.sketch_entries.size()) break;
+    if (is_unique_entry(entry)) checksums.sketch_entries[entry_count++] = entry;
+  }
   return checksums;
 }
 
