@@ -16,7 +16,7 @@ By reading, and confirmed by the request counts below:
 1. **One output is divided at its own files.** If a run has 90% of the records, the hints are evenly spaced file starts, and the default range count is a count of whole files. The manifest then proves the balance, so no task searches, and no reducer. If the output divides a hot value, the rebalancer counts the value's edges to show that it must be divided.
 2. **Other hints are interpolated.** Keys are numbers in a mixed radix, whose digits are the bytes that are common at each index of the known keys. Evenly spaced ids then need one round.
 3. **A probe is extrapolated from the previous block's density**, or else bisects.
-4. **Searches take their samples in one round**, on up to 32 threads, also within one file. Up to three outputs need a quarter of the samples for the same error.
+4. **Searches take their samples in one round**, on up to 32 threads, also within one file. One or two outputs need a quarter of the samples for the same error.
 5. **Reducers prefetch stored blocks.** Each run has two buffers of up to 16 MiB in the arena. One load has frames, their checksums and their source column, and the loads that are due go out together. Records are decoded and checked into 1 MiB, which stays in the cache. A run with less than 1.5 MiB reads as before, and so does a local file.
 6. **A row may have any length** for which a stream has room (bug 774), and **slices that the upload limit makes smaller than two blocks are mapped** (bug 776).
 
@@ -35,7 +35,7 @@ MinIO behind a proxy that delays each GET of the input by 0.2 s; single runs on 
 
 The last three rows are the worst shape for interpolation: each file spans 16 or 256 shippers, whose ids are clusters. At 2,004 ranges a file has about one. With evenly spaced ids, a test finds five cuts in one round.
 
-A profile of one export, by `perf` on the busy machine: 2.7 CPU s per GB of fixed-width records, of which decoding is 25%, including the encoder's verification, and encoding about 35%. The loser tree took 7% for a single slice, which is now copied. CSV takes 6.7 CPU s per GB: zstd 47%, and parsing keys 25%.
+A profile of one export, by `perf` on the busy machine: 2.7 CPU s per GB of fixed-width records, of which decoding is 25%, including the encoder's verification, and encoding about 30%. The loser tree took 7% for a single slice, which is now copied. CSV takes 6.7 CPU s per GB: zstd 46%, and parsing 22%.
 
 ## Wrong guesses and rejected options
 
