@@ -35,6 +35,8 @@ MinIO behind a proxy that delays each GET of the input by 0.2 s; single runs on 
 
 The last three rows are the worst shape for interpolation: each file spans 16 or 256 shippers, whose ids are clusters. At 2,004 ranges a file has about one. With evenly spaced ids, a test finds five cuts in one round.
 
+On an idle machine, `bench/merge.py` with 30 local outputs of 120 MB is unchanged, as it has samples and no latency: 1.10, 0.96 and 1.04 s before, and 1.07, 1.05 and 1.19 s after, each for 11.3 to 11.8 CPU s. A CSV night with a hot key and a record of 300 KB, in 501 or 1,002 files, is divided into 501 ranges in five rounds.
+
 A profile of one export, by `perf` on the busy machine: 2.7 CPU s per GB of fixed-width records, of which decoding is 25%, including the encoder's verification, and encoding about 30%. The loser tree took 7% for a single slice, which is now copied. CSV takes 6.7 CPU s per GB: zstd 46%, and parsing 22%.
 
 ## Wrong guesses and rejected options
