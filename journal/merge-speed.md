@@ -35,6 +35,8 @@ MinIO behind a proxy that delays each GET of the input by 0.2 s; single runs on 
 
 The last three rows are the worst shape for interpolation: each file spans 16 or 256 shippers, whose ids are clusters. At 2,004 ranges a file has about one. With evenly spaced ids, a test finds five cuts in one round.
 
+On 128 hosts, one run of the export took 46 s on a cluster that is slower than the one on which it took 85 s. It needed no search, and its reduces took 22 s instead of 34.
+
 On an idle machine, `bench/merge.py` with 30 local outputs of 120 MB is unchanged, as it has samples and no latency: 1.10, 0.96 and 1.04 s before, and 1.07, 1.05 and 1.19 s after, each for 11.3 to 11.8 CPU s. A CSV night with a hot key and a record of 300 KB, in 501 or 1,002 files, is divided into 501 ranges in five rounds.
 
 A profile of one export, by `perf` on the busy machine: 2.7 CPU s per GB of fixed-width records, of which decoding is 25%, including the encoder's verification, and encoding about 30%. The loser tree took 7% for a single slice, which is now copied. CSV takes 6.7 CPU s per GB: zstd 46%, and parsing 22%.
@@ -48,4 +50,6 @@ A profile of one export, by `perf` on the busy machine: 2.7 CPU s per GB of fixe
 
 ## What stands in the way
 
-A merge of several large outputs with clustered keys still needs up to four rounds, and each locates every cut in every output, as the reducers then do again. A key for every few blocks in the checksum files would make each of those one request, but it changes the stored format. A reducer also waits for each part of its upload.
+A merge of several large outputs with clustered keys still needs up to four rounds, and each locates every cut in every output, as the reducers then do again. A key for every few blocks in the checksum files would make each of those one request, but it changes the stored format.
+
+Of the 46 s of one night, about 9 s are the three listings of its input, each with the dataset's log. During the reduces, 26% of the cores were idle while tasks waited for the store: a host runs two reduces for each CPU, and each waits for its first blocks and for its upload. More reduces for each CPU were not tried.
