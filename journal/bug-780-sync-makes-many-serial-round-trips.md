@@ -14,7 +14,7 @@ Each step of the coordinator read the dataset's log from its start, each read of
 
 ## Fix
 
-The coordinator keeps a transaction's log between its steps, and independent requests are concurrent. [The decision](dataset-requests.md) has each change with its gain, and what remains.
+The coordinator keeps a transaction's log between its steps, and independent requests are concurrent. [The decision](dataset-requests.md) has each change with its gain, and what remains. [Another](overlapped-waits.md) has those of the job itself.
 
 ## Cost
 
@@ -24,3 +24,4 @@ Each read of the log's end on a store also lists the receipts, in the same trip.
 
 - `tests/reproductions/scale/bug_780_count_serial_round_trips.py`
 - `tests/datasets/test_dataset_requests.py`
+- `tests/integration/test_coordinator_requests.py`

@@ -348,7 +348,7 @@ OutputResult check_output(storage::OutputStorage& storage, const proto::JobRecor
     if (!file.sources().url().empty()) urls.push_back(file.sources().url());
   }
   const Result<std::vector<storage::FileInfo>> files =
-      storage.list_staged_files(job.request().output_url(), job.staging_url(), std::move(urls));
+      storage.list_staged_files(job.request().output_url(), job.staging_url(), urls);
   if (absl::IsAlreadyExists(files.status())) return {.manifest = ManifestState::kForeign};
   if (!files.ok()) return {.status = files.status()};
   Result<std::vector<uint32_t>> damaged_indexes = find_damaged_ranges(storage, job, *files);

@@ -37,7 +37,7 @@ Status ObjectStorage::check_output_unused(const std::string& output_url) {
 
 Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(
     const std::string& output_url, const std::string& staging_url,
-    std::vector<std::string_view> expected_urls) {
+    std::span<const std::string_view> expected_urls) {
   const auto check_no_object = [&]() -> Status {
     const Status status = get_file_info(output_url).status();
     if (status.ok()) {
@@ -49,9 +49,10 @@ Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(
   };
   std::vector<FileInfo> files;
   const auto list_output = [&]() -> Status {
-    std::ranges::sort(expected_urls);
-    const std::vector<std::string> page_ends = choose_page_ends(
-        expected_urls.size(), [&](size_t index) { return std::string(expected_urls[index]); });
+    std::vector<std::string_view> urls(expected_urls.begin(), expected_urls.end());
+    std::ranges::sort(urls);
+    const std::vector<std::string> page_ends =
+        choose_page_ends(urls.size(), [&](size_t index) { return std::string(urls[index]); });
     RS_ASSIGN_OR_RETURN(auto keys,
                         try_list_in_parallel(*this, join_url(output_url, ""), page_ends));
     RS_ASSIGN_OR_RETURN(files, keys ? *std::move(keys) : list_files(output_url));
@@ -73,7 +74,7 @@ Status ObjectStorage::check_publishable(const PublishRequest& request) {
   urls.reserve(request.data_files.size());
   for (const PublishRequest::DataFile& file : request.data_files) urls.push_back(file.staged_url);
   RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files,
-                      list_staged_files(request.output_url, request.staging_url, std::move(urls)));
+                      list_staged_files(request.output_url, request.staging_url, urls));
   for (const PublishRequest::DataFile& file : request.data_files) {
     const auto listed = std::ranges::lower_bound(files, file.staged_url, {}, &FileInfo::url);
     if (listed != files.end() && listed->url == file.staged_url &&

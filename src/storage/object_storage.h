@@ -20,7 +20,7 @@ class ObjectStorage : public OutputStorage {
   Status check_output_unused(const std::string& output_url) override;
   Result<std::vector<FileInfo>> list_staged_files(
       const std::string& output_url, const std::string& staging_url,
-      std::vector<std::string_view> expected_urls) override;
+      std::span<const std::string_view> expected_urls) override;
   Status publish(const PublishRequest& request) override;
   Status sync_output(const std::string& output_url) override;
   Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;

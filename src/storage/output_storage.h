@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -67,7 +68,7 @@ class OutputStorage : public Storage {
   // which is faster if it knows the `expected_urls` of most staged files.
   virtual Result<std::vector<FileInfo>> list_staged_files(
       const std::string& output_url, const std::string& staging_url,
-      std::vector<std::string_view> /*expected_urls*/) {
+      std::span<const std::string_view> /*expected_urls*/) {
     RS_RETURN_IF_ERROR(check_output_unused(output_url));
     return list_files(staging_url);
   }
