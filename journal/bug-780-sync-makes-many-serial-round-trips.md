@@ -14,7 +14,7 @@ Each step of the coordinator read the dataset's log from its start, each read of
 
 ## Fix
 
-The coordinator keeps a transaction's log between its steps, and independent requests are concurrent. [The decision](dataset-requests.md) has each change with its gain, and what remains. [Another](overlapped-waits.md) has those of the job itself.
+The coordinator keeps a transaction's log between its steps, and independent requests are concurrent. A second night now takes 100 trips, and 108 after 31 nights, against 47 for `submit`. [The decision](dataset-requests.md) has each change with its gain, and what remains. [Another](overlapped-waits.md) has those of the job itself.
 
 ## Cost
 

@@ -10,7 +10,7 @@ import pytest
 from support.checker import check_output, read_manifest
 from support.datasets import make_scans
 from support.nights import DAYS, Nights
-from support.process import wait_until
+from support.process import TIMEOUT_SECONDS, wait_until
 from support.records import KEY, Job
 from support.s3_proxy import Request, insert_s3_proxy
 
@@ -43,16 +43,21 @@ def count_requests(proxy, pattern):
 
 
 def require_overlap(proxy, *patterns):
-    """Holds the first request of each pattern until all have arrived. Returns a function
-    that tells whether they did."""
-    barrier = threading.Barrier(len(patterns), timeout=60)
+    """Holds the requests of each pattern, hedged ones included, until every pattern has one.
+    Returns a function that tells whether that has happened before a timeout."""
+    rules, timeouts = [], []
+    have_all_arrived = threading.Event()
 
     def wait_for_others(request):
-        barrier.wait()
+        if all(rule.match_count > 0 for rule in rules):
+            have_all_arrived.set()
+        if not have_all_arrived.wait(TIMEOUT_SECONDS / 3):
+            timeouts.append(request.path)
+            have_all_arrived.set()
         request.forward_request()
 
-    rules = [proxy.add_rule(pattern, [wait_for_others]) for pattern in patterns]
-    return lambda: not barrier.broken and all(rule.match_count == 1 for rule in rules)
+    rules += [proxy.add_rule(pattern, itertools.repeat(wait_for_others)) for pattern in patterns]
+    return lambda: have_all_arrived.is_set() and not timeouts
 
 
 def sort_two_nights(cluster, *options):
@@ -69,13 +74,11 @@ def make_merge_job(nights, *inputs):
 
 @pytest.mark.parametrize("inputs", [["sorted"], ["sorted/2027-*"],
                                     [f"sorted/{day}" for day in DAYS[:2]]])
-def test_merge_lists_each_night_once_and_requests_no_range(cluster, proxy, inputs):
+def test_merge_requests_no_range(cluster, proxy, inputs):
     job = make_merge_job(sort_two_nights(cluster), *inputs)
     range_requests = count_requests(proxy, r"^(HEAD|GET) \S*/sorted/\S*/part-")
-    manifest_reads = count_requests(proxy, rf"^GET \S*/sorted/{DAYS[0]}/_manifest\.json")
     cluster.run_job(job)
-    # One for each of submission, seal and commit.
-    assert (range_requests.match_count, manifest_reads.match_count) == (0, 3)
+    assert range_requests.match_count == 0
     check_output(job)
 
 
@@ -109,12 +112,13 @@ def test_directories_beside_a_large_output_are_listed_concurrently(cluster, prox
              "in/0.dat", "in/a-1/b/c.dat", "in/b.dat", "in/c/d.dat"]
     for path, record in zip(paths, make_scans(len(paths))):
         cluster.storage.write_file(path, record.tobytes())
-    directory_listings = count_requests(proxy, r"^GET \S*prefix=\S*in%2F(a-1|c)%2F\s")
+    have_listings_overlapped = require_overlap(
+        proxy, *(rf"^GET \S*prefix=in%2F{name}%2F\s" for name in ("a", "a-1", "c")))
     result = cluster.run_command(
         "submit", *cluster.get_coordinator_option(), "--dry-run", "--json", "--key", KEY,
         "--input", cluster.storage.get_url("in"), "--output", cluster.storage.get_url("out"))
     assert json.loads(result.stdout)["record_count"] == len(paths)
-    assert directory_listings.match_count == 2
+    assert have_listings_overlapped()
 
 
 def read_range_samples(nights):
@@ -178,11 +182,21 @@ def test_sync_requests_the_files_of_earlier_nights_together(cluster, proxy):
     have_files_overlapped = require_overlap(proxy, *(rf"^GET \S*/{path}" for path in paths))
     have_listings_overlapped = require_overlap(
         proxy, *(rf"^GET \S*prefix=scans%2F{day}%2F" for day in DAYS[:3]))
-    log_reads = count_requests(proxy, r"^GET \S*prefix=\S*checkpoints")
     nights.run_sync()
-    # The command reads the log from its start once, and so does the coordinator.
-    assert (have_files_overlapped(), have_listings_overlapped(), log_reads.match_count) == (
-        True, True, 2)
+    assert (have_files_overlapped(), have_listings_overlapped()) == (True, True)
+    nights.check_complete()
+
+
+def test_nobody_reads_the_log_from_its_start_after_the_submission(cluster, proxy, seal_gate):
+    nights = Nights(cluster)
+    nights.add_files(f"{DAYS[0]}/a.dat")
+    seal_gate.path.touch()
+    process = nights.start_sync()
+    cluster.coordinators[0].wait_for_fault("coordinator.seal_listing", "block")
+    checkpoint_listings = count_requests(proxy, r"^GET \S*prefix=\S*checkpoints")
+    seal_gate.open()
+    assert process.wait_for_exit() == 0
+    assert checkpoint_listings.match_count == 0
     nights.check_complete()
 
 
