@@ -28,8 +28,8 @@ Trips are counted in traces of one job behind a proxy.
 | The probe's upload runs beside its PUTs, the marker beside its deletions, and the search for unlogged publications beside both | 7 trips instead of 14 before the first map |
 | The metadata files, and the manifest's upload and permit, are concurrent. So are the two checks before the completion, and the marker's deletion and the confirmation after it. | 8 trips instead of 13 |
 | The cleanup lists while it reads the manifest, and its listing shows the input lists too | 2 trips instead of 4 |
-| The seal's and the commit's listings request all pages at once (`storage/parallel_listing.h`) | 1 round instead of 3 pages for 2,004 ranges, and 2 instead of 23 for 22,000 (calculated) |
-| Duplicates are sought during the seal's listing, up to 100,000 files | 0.27 s of CPU leave the critical path here, and about 0.5 s on the VMs (calculated) |
+| The seal's and the commit's listings request all pages at once (`storage/parallel_listing.h`) | 1 round instead of 3 pages for 2,004 ranges, and 2 instead of 23 for 22,000 (calculated; see below for the VMs) |
+| Duplicates are sought during the seal's listing, up to 5,000 files | 0.27 s of CPU leave the critical path here, and about 0.5 s on the VMs (calculated) |
 | The check packs the input's digests only if a file is late | 0.05 s of CPU here, and about 0.25 s on the VMs (calculated) |
 | New cuts go at once only to workers with a map, and to the others at 4 MiB a tick | A quarter of the bytes precede the first maps' writes, with 250 of 1,000 workers mapping (calculated) |
 | The ranks go at once only to holders. The others get them with the locations, which no longer wait for the seal's record. | 17 instead of 66 MB precede the first query, for 8,300 runs (calculated) |
@@ -69,6 +69,15 @@ the caller lists in sequence, so a store that ignores `start-after` or has no or
 | Fewer rounds of rebalancing | `rebalance_benchmark` with the main job's counts takes 4 to 6 rounds, 30 to 60 MB of queries and up to 0.3 s of CPU, also with one key for half of the records. Rounds without many cuts cost only a trip. |
 
 ## What failed
+
+**On 128 VMs the first version showed no gain**: 59.4 s against 57.8 s, in one run each on a slower cluster. Its pages
+had 350 keys, and the seal's eight took 1.4 s, against 0.7 s for two serial ones. Each request makes a distributed MinIO
+read the directory on all its erasure sets, on the CPUs of the coordinator's host, and the slow pages got 12 hedges. Pages
+now have 900 expected keys, and a listing that no lease awaits is hedged only after 2 s. That also delays its recovery
+from a stalled server by up to 2 s. The final version has not been timed on VMs, and the run with 50,000 files preceded it.
+
+Seeking duplicates during the listing of 50,000 files raised the coordinator's memory from under 1,024 to 1,406 bytes
+for each file, which is why that is limited.
 
 A publisher with a recent listing no longer reads the manifest twice. The first version of that shortcut tested only
 for the listing's expiry time, which a repeated check carries too, so that check published. The 458 process tests of the commit passed;

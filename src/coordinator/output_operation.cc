@@ -50,7 +50,7 @@ using scheduler::OutputResult;
 // again.
 constexpr std::chrono::seconds kListingWait{10};
 // With more input files, two passes over them at once would raise the peak of memory.
-constexpr size_t kMaxConcurrentPassFileCount = 100'000;
+constexpr size_t kMaxConcurrentPassFileCount = 5000;
 // The number of keys that a store lists in one reply.
 constexpr size_t kListingPageSize = 1000;
 

@@ -305,10 +305,10 @@ Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
 
   const Clock::time_point start_time = Clock::now();
   const Clock::time_point deadline = start_time + timeout;
-  const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
-      std::min(hedging_policy_.get_delay(), request.max_hedge_delay));
-  const auto stall_interval =
-      std::chrono::ceil<std::chrono::milliseconds>(hedging_policy_.get_stall_interval());
+  const auto delay = std::chrono::ceil<std::chrono::milliseconds>(std::min(
+      std::max(hedging_policy_.get_delay(), request.min_hedge_delay), request.max_hedge_delay));
+  const auto stall_interval = std::chrono::ceil<std::chrono::milliseconds>(
+      std::max(hedging_policy_.get_stall_interval(), request.min_hedge_delay));
   Clock::time_point last_request_time = start_time;
   for (size_t request_count = 1;;) {
     const std::chrono::milliseconds wait = std::min(delay, stall_interval);

@@ -37,6 +37,7 @@ struct HttpClientRequest {
   bool needs_new_connection = false;
   // Limits HedgingPolicy's delay for a GET or HEAD.
   HedgingPolicy::Duration max_hedge_delay = HedgingPolicy::Duration::max();
+  HedgingPolicy::Duration min_hedge_delay{};  // For a GET that takes far longer than the others.
 };
 
 struct HttpClientResponse {

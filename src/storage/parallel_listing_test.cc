@@ -95,12 +95,12 @@ TEST_F(ParallelListingTest, IgnoresPageEndsOfOtherPrefixes) {
 
 TEST_F(ParallelListingTest, ReturnsNothingWithoutProofThatAllKeysWereListed) {
   const std::pair<std::string_view, std::function<void()>> test_cases[] = {
-      {"absent page end", [&] { std::erase(store_.urls, page_ends_[3]); }},
+      {"absent page end", [&] { std::erase(store_.urls, page_ends_[1]); }},
       {"absent last keys", [&] { store_.urls.resize(1500); }},
       {"ignored start", [&] { store_.ignores_start = true; }},
       {"refused start", [&] { store_.start_status = absl::UnimplementedError("start-after"); }},
       {"unordered keys", [&] { std::ranges::shuffle(store_.urls, std::mt19937(1)); }},
-      {"key after its page end", [&] { std::swap(store_.urls[100], store_.urls[900]); }}};
+      {"key after its page end", [&] { std::swap(store_.urls[100], store_.urls[1000]); }}};
   for (const auto& [name, change_store] : test_cases) {
     SCOPED_TRACE(name);
     store_.urls.clear();

@@ -32,6 +32,8 @@ constexpr uint64_t kMaxRequestBytes = 64 * kMiB;
 // GETs for each CPU. That is more than a CPU can sort. Small GETs are bound by latency instead.
 constexpr uint64_t kLargeReadsPerCpu = 2;
 constexpr uint64_t kMinLargeReadBytes = 16 * kMiB;
+// A page of a listing takes such a store up to a second of CPU time, which a hedge would double.
+constexpr std::chrono::seconds kMinListingHedgeDelay{2};
 
 std::string get_manifest_url(const std::string& staging_url) {
   return join_url(get_parent_url(get_parent_url(staging_url)), kManifestName);
@@ -163,6 +165,7 @@ Status S3Storage::visit_keys(const KeyQuery& query, bool may_precede_lease,
                              const std::function<bool(FileInfo)>& visit_key) {
   S3Request request = make_listing_request(query);
   request.may_precede_lease = may_precede_lease;
+  if (!may_precede_lease) request.http.min_hedge_delay = kMinListingHedgeDelay;
   const std::string url = request.url;
   while (true) {
     RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));

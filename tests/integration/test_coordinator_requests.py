@@ -118,6 +118,6 @@ def test_concurrent_pages_show_files_that_the_job_does_not_know(cluster, storage
     storage.write_file("output/foreign", b"x")
     cluster.start_worker(threads=8, memory="256MiB")
     assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "output_exists"
-    assert all(rule.match_count >= 4 for rule in rules)
+    assert all(rule.match_count > 0 for rule in rules)
     storage.delete_file("output/foreign")
     assert cluster.run_job(job, expected_status=None)["late_files"] == [storage.get_url(added_path)]
