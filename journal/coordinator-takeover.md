@@ -68,6 +68,10 @@ Release 2.0 on 128 VMs, from the standby's requests and log. Seconds after the f
 The first guess was that the requests mattered, and that dropping the fixed 6 s would gain 3.5 s. The trace showed 0.6 s of
 requests, and arrivals that lasted so long that their 2.5 s alone would have ended at 9.6 s.
 
+Measured together, in one run on a slower cluster: the last worker arrived 2.5 s after the election instead of 3.3 s, and the
+others counted as lost after 3.8 s instead of 6.1 s. The job took 74 s, beside 59 s with a killed worker, but its map phase, before
+the fault, was 8 s longer.
+
 The cost: a worker that is paused for 2.5 to 6 s just at a takeover, in a cluster of ten or more, counts as lost. Its reruns
 start, and its runs are adopted when it returns. The simulator's loss monitor has that rule too.
 

@@ -95,6 +95,10 @@ the one in which every server had an upload in progress. A large cluster should 
 | Eight hedges at once, to use up the connections | Not built. By calculation it gains 2 s, and a store that freezes would get 8,000 GETs. |
 | A watchdog that resets the connections to a silent host | Not built: it needs root, and a failure detector of its own. |
 
+On 128 VMs with 3 s, one run took 68 s, beside 59 s with a killed worker: 9 s more, against 25 s on the earlier, faster
+cluster. The log's PUT waited 4.7 s, the slowest rerun took 4.9 s instead of 15.6, and 9 read-backs waited 3.3 s. That build
+also had the other changes of its release.
+
 ### What the timeout does to conditional PUTs
 
 The earlier reason against it was half wrong. One server was cut off while 40 conditional PUTs waited in it, and another

@@ -27,6 +27,6 @@ Maps and reduces are assigned, and their results taken, while a write is stalled
 | Write the next segment before the last has ended | Not built. A leader could then confirm a segment that follows its successor's, and a failed write would leave a gap. |
 | Hedge large segments, or sooner | Not built. MinIO locks the key, so a hedge waits for the first request. |
 
-In the traces of four later jobs on such VMs, the slowest write without a fault took 3.4 s, and its hedge ended with it. The
+In the traces of four later jobs on such VMs, the slowest write without a fault took 3.4 s, and its hedge ended with it. A slower cluster had several of 2 to 3 s in each job, with and without a hedge. The
 cause of the two slow writes is not known; MinIO waits for the slowest of 16 disks. They would still cost 14 s, and one lease
 more ([bug 853](bug-853-replaced-leader-confirms-lost-records.md)). A store for `--state` that the job does not load avoids them.
