@@ -29,6 +29,8 @@ Each gain is counted in the traces of those runs, for one earlier night.
 | 5. The client plans up to 32 partitions at once | 5 for each earlier night |
 | 6. The check of earlier outputs runs beside the job, the store's probe beside the leader's confirmation, and the deletion of leases beside the last check | 12, and more with larger or more outputs |
 
+After those runs, the client stopped listing the output that its job has just committed on a store: 1 trip here, and 1.5 s on VMs with 4,000 files.
+
 Listings pin ranges from the store's listing. See [bug 773](bug-773-export-requests-every-range.md).
 
 ## What keeps each safe
@@ -40,7 +42,7 @@ Listings pin ranges from the store's listing. See [bug 773](bug-773-export-reque
 
 ## Not taken
 
-- **Skipping the commit's listing for an export.** It reports corrections that arrive meanwhile, and now takes one request for 1,000 keys.
+- **Skipping the commit's listing for an export.** It reports corrections that arrive meanwhile, and the seal's replans for a replaced file. Each now takes one request for 1,000 keys, but that was still about 3 s for one night on VMs.
 - **Appending without reading the end first.** The conditional PUT detects a stale writer, but not a root that was deleted or replaced.
 - **Receipts in the background** would save 6 trips, and widen the time in which a lost entry goes unnoticed.
 - **Sampling in the read-back.** It is skipped with `--trust-upload-checksums`, and its result is not durable.
@@ -53,5 +55,5 @@ The aim was at most 20 trips more than `submit`, and it is missed: 52 to 62 rema
 
 - Four entries (begin, claim, renew, commit) take 5 trips each: the end of the log, and an absence check and a PUT for both the entry and its receipt. That alone is 20.
 - The client needs about 16 before `begin`, to read the log, search for outputs and partitions, list the input and probe the store. It needs about 10 afterwards, to search for further files and check the new output.
-- The claim still compares with the tables of 31 nights on one core: 0.14 s for each on the VMs, so 4 s by calculation.
+- The claim still compares with the tables of 31 nights on one core: 0.14 s for each on one cluster of VMs, so 4 s by calculation. On a slower one, the comparison with a single night and its ranges took 2 s; it was not profiled.
 - Each night's input is listed in serial pages of 1,000 keys, and at most 200,000 known files at once. 50,000 files in each of 31 nights take about 400 trips before the job (calculated, not run).

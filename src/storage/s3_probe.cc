@@ -1,6 +1,5 @@
 #include "storage/s3_probe.h"
 
-#include "base/parallel.h"
 #include "base/random_id.h"
 #include "storage/s3_put.h"
 #include "storage/s3_upload.h"
@@ -96,8 +95,8 @@ Status probe_output_store(S3Client& client, const std::string& directory_url,
   Status put_status;
   const auto finish_probe = [&](const Status& outcome) {
     const Status status = put_status.ok() ? check_upload_outcome(url, outcome) : put_status;
-    return run_concurrently({[&] { return delete_probe_object(client, url, status); },
-                             [&] { return status.ok() ? handle_success() : status; }});
+    // MinIO removes a directory with its last object, and may deny a concurrent PUT below it.
+    return delete_probe_object(client, url, status.ok() ? handle_success() : status);
   };
   return complete_conditional_upload(
       client, {.url = url}, kProbeContent, url + std::string(kUploadMarkerSuffix),

@@ -13,7 +13,7 @@ namespace rangesort::storage {
 Status probe_store(S3Client& client, const std::string& directory_url);
 
 // As probe_store, and the store must enforce If-None-Match on a multipart upload too. If it does,
-// `handle_success` runs while the probe deletes what it has written.
+// `handle_success` runs before the probe deletes its object.
 Status probe_output_store(S3Client& client, const std::string& directory_url,
                           const std::function<Status()>& handle_success);
 

@@ -97,7 +97,10 @@ Status check_metadata(const std::string& root_url, const OutputCheckOptions& opt
                            "output={} has job_id={}, but the dataset's log has job_id={}", url,
                            manifest.job_id, output.entry.job_id());
   }
-  RS_RETURN_IF_ERROR(check_file_sizes(url, manifest));
+  // Its commit has just compared a listing of the store, which takes a request for 1,000 files.
+  const bool is_just_listed = is_s3_url(url) && !output.has_damage_entry &&
+                              options.verified_job_ids.contains(output.entry.job_id());
+  if (!is_just_listed) RS_RETURN_IF_ERROR(check_file_sizes(url, manifest));
   output::OutputFiles files(url, manifest);
   if (output.damaged_slice_index) {
     RS_RETURN_IF_ERROR(verify_slice(files, *output.damaged_slice_index));
