@@ -133,11 +133,11 @@ endpoints=()
 for host; do endpoints+=("$scheme://$host:9000$(realpath "$directory")/store"); done
 # MINIO_CI_CD permits a directory on the root file system. --no-compat omits an MD5 of each upload.
 # Without `capacity`, MinIO raises the parity during an outage, and accepts writes on any majority.
-# Each request waits for all drives of its set, and by default MinIO waits 10 to 70 s for a silent
-# host. MINIO_CONN_USER_TIMEOUT ends its connections instead. See journal/lost-store-server.md.
+# MINIO_CONN_USER_TIMEOUT=3s in the caller's environment shortens the store's stall after the loss of
+# a host from 30 s to 10 s. It is not set here: a brief partition then costs the read quorum, without
+# which MinIO before October 2025 ignores If-None-Match. See journal/fault-costs.md.
 MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_CI_CD=on \
   MINIO_STORAGE_CLASS_STANDARD=EC:$parity MINIO_STORAGE_CLASS_OPTIMIZE=capacity \
-  MINIO_CONN_USER_TIMEOUT=${MINIO_CONN_USER_TIMEOUT:-3s} \
   MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
   start_service store minio --no-compat server --address :9000 --certs-dir "$certificates" \
   "${endpoints[@]}"

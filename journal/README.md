@@ -47,6 +47,8 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [dataset-declarations](dataset-declarations.md): a night's options are recorded before its work.
 - [dataset-verdicts](dataset-verdicts.md): verdicts belong to content, corrections need a sole holder, and the advised steps.
 - [dataset-stale-outputs](dataset-stale-outputs.md): outputs whose files are not their records.
+- [dataset-plans-and-jobs](dataset-plans-and-jobs.md): what a job may do beyond its sync's plan.
+- [dataset-requests](dataset-requests.md): the store's requests for a dataset and for earlier outputs.
 
 ## Sorting on one worker
 
@@ -64,6 +66,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [memory-traffic](memory-traffic.md): the limit with all cores busy. Its huge pages for tmpfs were **removed**.
 - [local-io](local-io.md): buffered and direct I/O. Its reads of uncached runs are **replaced** by read-cache.
 - [scratch](scratch.md): shared scratch directories and their capacity.
+- [row-codec](row-codec.md): runs of text, field by field and without their keys.
 
 ## Shuffle and balance
 
@@ -82,6 +85,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [external-runs](external-runs.md): merging sorted outputs without maps.
 - [rebalancing-at-scale](rebalancing-at-scale.md): counting from sparse key indexes.
 - [cuts](cuts.md): a range bound inside a block is made cheap, instead of making the sample better.
+- [shuffle-packets](shuffle-packets.md): retransmissions and packets of the shuffle.
 
 ## Coordinator and failures
 
@@ -99,6 +103,9 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [run-storage](run-storage.md): runs in a store, for preemptible hosts, drains and small disks.
 - [replaced-hosts](replaced-hosts.md): a prepared night on real hosts, a quarter of which are destroyed and replaced.
 - [run-replication](run-replication.md): copying runs to a second host; measured and rejected.
+- [overlapped-waits](overlapped-waits.md): overlapping the requests of a job's start, seal and commit.
+- [waiting-for-the-log](waiting-for-the-log.md): what waits for the state log, and a shorter takeover.
+- [lost-workers](lost-workers.md): reruns, blame and run storage after many losses.
 
 ## Storage
 
@@ -122,6 +129,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [measurements-2.0](measurements-2.0.md): other payloads, skewed keys, Spark and DuckDB.
 - [merged-reads](merged-reads.md): several outputs as one, and typed rows.
 - [pinned-selections](pinned-selections.md): what a pinned URL keeps of its selection.
+- [merge-speed](merge-speed.md): prefetching in a merge, and its search for boundaries.
 
 ## Operations
 
@@ -163,6 +171,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [review-of-changed-tests](review-of-changed-tests.md): an independent review of the tests that the fixes of 2.0's bugs changed.
 - [history-check-of-the-fixes](history-check-of-the-fixes.md): clients' histories under faults, checked after the fixes of 2.0's bugs.
 - [simulator-checks-after-a-shift-of-timing](simulator-checks-after-a-shift-of-timing.md): three checks of the simulator that were wrong, and their review.
+- [deterministic-expected-failures](deterministic-expected-failures.md): expected failures that could pass by chance.
 
 ## Bugs
 
@@ -584,7 +593,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [668](bug-668-watch-starves-sync-of-large-partition.md) | Watch starves sync of large partition | fixed |
 | [669](bug-669-crashing-worker-blocks-job-with-bad-file.md) | Crashing worker blocks job with bad file | fixed |
 | [670](bug-670-restarts-hide-blocked-reason.md) | Restarts hide blocked reason | open |
-| [671](bug-671-packet-loss-reruns-intact-maps.md) | Packet loss reruns intact maps | open |
+| [671](bug-671-packet-loss-reruns-intact-maps.md) | Packet loss reruns intact maps | fixed |
 | [672](bug-672-slowdown-exceeds-rerun-budget.md) | Slowdown exceeds rerun budget | open |
 | [673](bug-673-large-stream-stays-on-slow-worker.md) | Large stream stays on slow worker | open |
 | [674](bug-674-restart-stops-spreading-of-runs.md) | Restart stops spreading of runs | fixed |
@@ -592,7 +601,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [676](bug-676-unreadable-segment-blocks-all-jobs.md) | Unreadable segment blocks all jobs | open |
 | [677](bug-677-submit-waits-for-failed-job.md) | Submit waits for failed job | open |
 | [678](bug-678-cut-log-put-stalls-takeover.md) | Cut log PUT stalls takeover | open |
-| [679](bug-679-slow-log-write-hides-leader.md) | Slow log write hides leader | open |
+| [679](bug-679-slow-log-write-hides-leader.md) | Slow log write hides leader | fixed |
 | [680](bug-680-damaged-source-table-stops-syncs.md) | Damaged source table stops syncs | open |
 | [681](bug-681-unknown-commit-blocks-later-partitions.md) | Unknown commit blocks later partitions | open |
 | [682](bug-682-refused-name-keeps-late-files-pending.md) | Refused name keeps late files pending | fixed |
@@ -624,7 +633,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [708](bug-708-equal-files-take-quadratic-coordinator-memory.md) | Equal files take quadratic coordinator memory | open |
 | [709](bug-709-wide-csv-header-exceeds-worker-memory.md) | Wide CSV header exceeds worker memory | open |
 | [710](bug-710-text-needs-more-scratch-than-documented.md) | Text needs more scratch than documented | open |
-| [711](bug-711-more-scratch-fails-a-text-sort.md) | More scratch fails a text sort | open |
+| [711](bug-711-more-scratch-fails-a-text-sort.md) | More scratch fails a text sort | fixed |
 | [712](bug-712-documented-scratch-is-too-small.md) | Documented scratch is too small | open |
 | [713](bug-713-vacuum-cannot-free-full-disk.md) | Vacuum cannot free full disk | fixed |
 | [714](bug-714-continued-job-keeps-discarded-ranges.md) | Continued job keeps discarded ranges | open |
@@ -673,8 +682,8 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [757](bug-757-page-omits-rejected-record-counts.md) | Page omits rejected record counts | open |
 | [758](bug-758-narrow-page-cuts-off-refusal.md) | Narrow page cuts off refusal | open |
 | [759](bug-759-second-dataset-links-to-first.md) | Second dataset links to first | open |
-| [760](bug-760-slow-listing-reports-outage.md) | Slow listing reports outage | open |
-| [761](bug-761-reducer-of-retracted-records-looks-stalled.md) | Reducer of retracted records looks stalled | open |
+| [760](bug-760-slow-listing-reports-outage.md) | Slow listing reports outage | fixed |
+| [761](bug-761-reducer-of-retracted-records-looks-stalled.md) | Reducer of retracted records looks stalled | fixed |
 | [762](bug-762-advice-omits-max-bad-records.md) | Advice omits max bad records | fixed |
 | [763](bug-763-size-error-omits-line-end.md) | Size error omits line end | open |
 | [764](bug-764-export-advises-unknown-columns-option.md) | Export advises unknown columns option | open |
@@ -685,17 +694,17 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [769](bug-769-removed-copy-is-not-listed.md) | Removed copy is not listed | fixed |
 | [770](bug-770-continued-csv-job-keeps-other-header.md) | Continued CSV job keeps other header | fixed |
 | [771](bug-771-leftover-files-are-never-deleted.md) | Leftover files are never deleted | open |
-| [772](bug-772-sync-samples-previous-night.md) | Sync samples previous night | open |
-| [773](bug-773-export-requests-every-range.md) | Export requests every range | open |
-| [774](bug-774-long-record-makes-export-shuffle.md) | Long record makes export shuffle | open |
-| [775](bug-775-long-record-multiplies-rebalancing-rounds.md) | Long record multiplies rebalancing rounds | open |
-| [776](bug-776-small-worker-merge-rereads-input.md) | Small worker merge rereads input | open |
-| [777](bug-777-merge-reads-serially.md) | Merge reads serially | open |
+| [772](bug-772-sync-samples-previous-night.md) | Sync samples previous night | fixed |
+| [773](bug-773-export-requests-every-range.md) | Export requests every range | fixed |
+| [774](bug-774-long-record-makes-export-shuffle.md) | Long record makes export shuffle | fixed |
+| [775](bug-775-long-record-multiplies-rebalancing-rounds.md) | Long record multiplies rebalancing rounds | fixed |
+| [776](bug-776-small-worker-merge-rereads-input.md) | Small worker merge rereads input | fixed |
+| [777](bug-777-merge-reads-serially.md) | Merge reads serially | fixed |
 | [778](bug-778-mass-worker-loss-repeats-maps.md) | Mass worker loss repeats maps | open |
-| [779](bug-779-text-runs-store-key-twice.md) | Text runs store key twice | open |
-| [780](bug-780-sync-makes-many-serial-round-trips.md) | Sync makes many serial round trips | open |
+| [779](bug-779-text-runs-store-key-twice.md) | Text runs store key twice | fixed |
+| [780](bug-780-sync-makes-many-serial-round-trips.md) | Sync makes many serial round trips | fixed |
 | [781](bug-781-checkpoints-take-quadratic-space.md) | Checkpoints take quadratic space | fixed |
-| [782](bug-782-withdraw-takes-quadratic-time.md) | Withdraw takes quadratic time | open |
+| [782](bug-782-withdraw-takes-quadratic-time.md) | Withdraw takes quadratic time | fixed |
 | [783](bug-783-scheduler-event-blocks-coordinator.md) | Scheduler event blocks coordinator | open |
 | [784](bug-784-downgrade-to-1.0-deletes-checksum-files.md) | Downgrade to 1.0 deletes checksum files | fixed |
 | [785](bug-785-copy-of-unrecorded-old-source-is-sorted-again.md) | Copy of unrecorded old source is sorted again | open |
@@ -721,7 +730,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [805](bug-805-hung-run-storage-blocks-submission.md) | Hung run storage blocks submission | open |
 | [806](bug-806-drain-waits-for-hung-task-of-cancelled-job.md) | Drain waits for hung task of cancelled job | fixed |
 | [807](bug-807-restored-option-fails-later-jobs.md) | Restored option fails later jobs | open |
-| [808](bug-808-standby-that-cannot-take-over-is-healthy.md) | Standby that cannot take over is healthy | open |
+| [808](bug-808-standby-that-cannot-take-over-is-healthy.md) | Standby that cannot take over is healthy | fixed |
 | [809](bug-809-job-in-copy-ends-metrics-of-original.md) | Job in copy ends metrics of original | open |
 | [810](bug-810-upgrade-after-downgrade-never-leads.md) | Upgrade after downgrade never leads | open |
 | [811](bug-811-adoption-revives-withdrawn-content.md) | Adoption revives withdrawn content | fixed |
@@ -746,8 +755,13 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [836](bug-836-expired-token-gives-usage-status-after-commit.md) | Expired token gives usage status after commit | fixed |
 | [837](bug-837-broken-link-hides-night-from-sync.md) | Broken link hides night from sync | fixed |
 | [838](bug-838-merge-reports-repair-without-evidence-as-omitted.md) | Merge reports repair without evidence as omitted | open |
-| [839](bug-839-repeated-withdrawal-passes-strict-read.md) | Repeated withdrawal passes strict read | open |
+| [839](bug-839-repeated-withdrawal-passes-strict-read.md) | Repeated withdrawal passes strict read | fixed |
 | [840](bug-840-acknowledgement-outlasts-correction-of-compressed-file.md) | Acknowledgement outlasts correction of compressed file | open |
+| [841](bug-841-probe-deletion-denies-staging-marker.md) | Probe deletion denies staging marker | fixed |
+| [853](bug-853-replaced-leader-confirms-lost-records.md) | Replaced leader confirms lost records | fixed |
+| [871](bug-871-ended-stall-moves-runs.md) | A stall that has ended moves a holder's runs | fixed |
+| [877](bug-877-step-for-misdelivered-copy-withdraws-file-of-same-night.md) | Step for misdelivered copy withdraws a file of the same night | fixed |
+| [883](bug-883-source-of-release-2-0-lacks-unquoted-samples.md) | Source of release 2.0 lacks unquoted samples | open |
 | [890](bug-890-outage-drops-exclusion-of-unreached-partition.md) | Outage drops exclusion of unreached partition | fixed |
 | [910](bug-910-feed-fails-after-rebuild-and-correction.md) | The change feed fails after a rebuild and a later correction | fixed |
 | [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
@@ -783,34 +797,35 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [955](bug-955-checksum-file-named-for-input-is-ignored.md) | Checksum file named for input is ignored | fixed |
 | [956](bug-956-advised-terminator-does-not-sort-late-file.md) | Advised terminator does not sort late file | fixed |
 | [957](bug-957-few-control-bytes-disable-padding-check.md) | Few control bytes disable padding check | fixed |
-| [960](bug-960-grown-csv-copy-with-other-quoting-is-sorted-twice.md) | Grown CSV copy with other quoting is sorted twice | open |
-| [961](bug-961-distant-copy-with-other-ends-is-sorted-twice.md) | Distant copy with other ends is sorted twice | open |
-| [962](bug-962-correction-that-moves-between-first-inputs-is-added.md) | Correction that moves between first inputs is added | open |
+| [960](bug-960-grown-csv-copy-with-other-quoting-is-sorted-twice.md) | Grown CSV copy with other quoting is sorted twice | fixed |
+| [961](bug-961-distant-copy-with-other-ends-is-sorted-twice.md) | Distant copy with other ends is sorted twice | fixed |
+| [962](bug-962-correction-that-moves-between-first-inputs-is-added.md) | Correction that moves between first inputs is added | fixed |
 | [963](bug-963-correction-in-undated-input-is-added-without-option.md) | Correction in undated input is added without option | open |
-| [964](bug-964-misspelt-later-key-field-of-small-files-is-accepted.md) | Misspelt later key field of small files is accepted | open |
+| [964](bug-964-misspelt-later-key-field-of-small-files-is-accepted.md) | Misspelt later key field of small files is accepted | fixed |
 | [965](bug-965-merge-takes-next-delivery-for-a-repair.md) | Merge takes next delivery for a repair | fixed |
 | [966](bug-966-step-for-missed-night-inherits-exclusion-of-only-other-night.md) | Step for missed night inherits exclusion of only other night | fixed |
 | [967](bug-967-cache-outside-the-mount-table-hides-new-file.md) | Cache outside the mount table hides new file | open |
 | [968](bug-968-store-that-ignores-conditions-loses-confirmed-entry.md) | Store that ignores conditions loses confirmed entry | open |
 | [969](bug-969-downgrade-deletes-source-columns-of-release-2.0.md) | Downgrade deletes source columns of release 2.0 | open |
-| [970](bug-970-current-series-hides-overdue-one.md) | Current series hides overdue one | open |
-| [971](bug-971-archived-alias-is-not-reported-after-change-of-scope.md) | Archived alias is not reported after change of scope | open |
+| [970](bug-970-current-series-hides-overdue-one.md) | Current series hides overdue one | fixed |
+| [971](bug-971-archived-alias-is-not-reported-after-change-of-scope.md) | Archived alias is not reported after change of scope | fixed |
 | [972](bug-972-verify-misses-checksum-file-beside-link.md) | Verify misses checksum file beside link | fixed |
 | [973](bug-973-job-denied-the-log-misses-adoption-marker.md) | Job denied the log misses adoption marker | fixed |
 | [974](bug-974-since-of-one-pinned-url-applies-to-all.md) | Since of one pinned url applies to all | fixed |
-| [975](bug-975-padding-check-misses-pair-after-control-bytes.md) | Padding check misses pair after control bytes | open |
+| [975](bug-975-padding-check-misses-pair-after-control-bytes.md) | Padding check misses pair after control bytes | fixed |
 | [980](bug-980-closing-gaps-sorts-nights-before-start.md) | Closing gaps sorts nights before start | fixed |
 | [981](bug-981-allow-empty-publishes-short-night.md) | Allow-empty publishes short night | fixed |
 | [982](bug-982-step-for-misdelivered-copy-withdraws-original.md) | Step for misdelivered copy withdraws original | fixed |
 | [983](bug-983-move-leaves-missed-dates-at-old-url.md) | Move leaves missed dates at old url | fixed |
-| [985](bug-985-night-committed-without-its-command-hides-gap.md) | Night committed without its command hides a gap | open |
-| [986](bug-986-open-transaction-drops-declarations.md) | Open transaction drops declarations | open |
+| [985](bug-985-night-committed-without-its-command-hides-gap.md) | Night committed without its command hides a gap | fixed |
+| [986](bug-986-open-transaction-drops-declarations.md) | Open transaction drops declarations | fixed |
 | [987](bug-987-paused-withdrawal-restores-ended-exclusion.md) | Paused withdrawal restores an ended exclusion | fixed |
 | [988](bug-988-paused-night-takes-files-of-next-night.md) | Paused night takes the files of the next night | fixed |
-| [989](bug-989-renamed-correction-during-outage-is-added.md) | Renamed correction during an outage is added | open |
+| [989](bug-989-renamed-correction-during-outage-is-added.md) | Renamed correction during an outage is added | fixed |
 | [990](bug-990-step-withdraws-its-own-correction.md) | Step withdraws its own correction | fixed |
-| [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | open |
+| [991](bug-991-step-omits-input-that-newest-night-lacks.md) | Step omits an input that the newest night lacks | fixed |
 | [992](bug-992-given-up-gzip-night-fails-every-later-command.md) | Given-up gzip night fails every later command | fixed |
 | [993](bug-993-closing-gaps-of-a-directory-sorts-earlier-nights.md) | Closing the gaps of a directory sorts earlier nights | fixed |
 | [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | fixed |
-| [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | open |
+| [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | fixed |
+| [1001](bug-1001-replaced-epoch-before-another-corrupts-state.md) | Replaced epoch before another corrupts state | open |

@@ -6,13 +6,13 @@ Class: hang
 
 Cause: Coordinator's state log
 
-Known issue: MinIO keeps the lock of a cut-off request for 30 s, and that of a lost host for up to 2 minutes. On a log segment that delays the takeover, and on a staged file the return of `submit`; clients with a shorter timeout give up.
+Known issue: On MinIO, a log PUT that meets a lost host stalls the cluster for 20 to 30 s. MinIO keeps the lock of a cut-off request for 30 s, and that of a lost host for up to 2 minutes. On a log segment that delays the takeover, and on a staged file the return of `submit`; clients with a shorter timeout give up.
 
 A model tester that reviewed the journal, the manual and the developers' notes of release 2.0 listed it. It is what release 2.0 left of [bug 172](bug-172-incomplete-put-delays-takeover.md).
 
-## What is fixed
+## A shorter timeout in the store
 
-A log PUT that only meets a lost host waits 3 to 4 s instead of 20 to 30, in a store of `start_host.sh`: see [lost-store-server](lost-store-server.md).
+A log PUT that only meets a lost host waits 20 to 30 s. With `MINIO_CONN_USER_TIMEOUT=3s`, as in the runs below, it waits 3 to 4 s. That is no safe default: see [lost-store-server](lost-store-server.md).
 
 ## What remains
 

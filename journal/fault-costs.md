@@ -68,9 +68,7 @@ during the stall can therefore still block the log until the host returns.
 
 The loser of two hedged PUTs is cancelled too. That damaged none of 3,608 objects on a healthy store.
 
-### Why the store's timeout was not the default
-
-It [now is](lost-store-server.md#the-stores-tcp-timeout).
+### Why the store's timeout is not the default
 
 All 8 local servers were cut off from each other for 6 s, while a script sent conditional PUTs for an
 existing object. With the default, all 47 were refused. With 3 s, **two replaced the object**. The check

@@ -41,7 +41,7 @@ closed at the first reply or after 15 s.
 | A stalled read gets another hedge every 2 s, or eight median latencies if that is more. A process sends one a second at most, outside the budget, which a silent store cannot refill. | Chosen. The 90th percentile does not serve: two stalls raise it to 10 s. |
 | After a stall of 8 s, the other requests stay open for 12 s, or until their first byte | Chosen |
 | Backups on other hosts | They exist, and do not help: each server finds the loss by itself. |
-| A shorter TCP timeout in MinIO | Rejected then, since it lets a conditional PUT replace an object. Chosen later: see below. |
+| A shorter TCP timeout in MinIO | Rejected, since it lets a conditional PUT replace an object. It was tried again: see below. |
 
 The three were measured only together. Seconds from the cut to the job's end, with one erasure set and 480 MB, three
 runs each on a busy machine. Only the commit checked these outputs.
@@ -63,7 +63,7 @@ runs each on a busy machine. Only the commit checked these outputs.
 
 On 128 VMs, release 2.0 took 67 s with a lost host and 42 s with a killed worker. One PUT of the log waited 23 s, and 59
 read-backs 10 s. No client can shorten that: a server waits for every drive of the set, and each server finds the loss by
-itself. So `start_host.sh` now sets `MINIO_CONN_USER_TIMEOUT=3s`.
+itself. So `start_host.sh` set `MINIO_CONN_USER_TIMEOUT=3s` in commit f6c9cb62. **That was undone**, for the reason below.
 
 Eight servers of one set in network namespaces, one run for each setting, with one request of each kind a second. The
 longest wait in seconds:
@@ -112,7 +112,9 @@ server created the same keys. Replaced objects, in three rounds:
 So the default only needs a longer cut. For the state log, which always has a PUT under way, that was
 [bug 853](bug-853-replaced-leader-confirms-lost-records.md), and its fix holds for either timeout. A dataset's entry or a
 manifest is exposed only if the cut begins between its check for absence and its lock, and another writer takes that very
-key during the cut (bug 968). Cuts from 3 s on now suffice for that. The parity and the write quorum are unchanged.
+key during the cut (bug 968). With the timeout, cuts from 3 s on suffice for that, and for bug 1001. Brief partitions are far more
+common than long ones, so the default would have traded lost data for about 16 s after a lost host. The manual recommends the
+variable for MinIO from October 2025, which keeps the condition without a quorum.
 
 ### What stands in the way
 

@@ -78,9 +78,6 @@ def test_store_traffic_is_encrypted_unless_turned_off(cluster, minio_server, opt
     plain_status = run_on_host(0, "curl", "--silent", "--output", "/dev/null", "--write-out",
                                "%{http_code}", f"http://{HOSTS[1]}:9000/minio/health/live")
     assert plain_status == ("400" if is_encrypted else "200")
-    store_pid = int((cluster.directory / HOSTS[0] / "store.pid").read_text())
-    store_environment = Path(f"/proc/{store_pid}/environ").read_text().split("\0")
-    assert "MINIO_CONN_USER_TIMEOUT=3s" in store_environment
 
 
 def test_workers_start_although_the_coordinator_has_their_former_id(cluster, minio_server):
