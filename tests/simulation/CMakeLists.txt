@@ -52,10 +52,10 @@ add_test(NAME simulation/paused_inventory COMMAND simulator --scenario paused-in
 
 add_executable(projection
   cost_model_holder.cc cost_model_worker.cc event_loop.cc fiber.cc projection.cc
-  projection_scenarios.cc)
+  projection_requests.cc projection_scenarios.cc)
 target_link_libraries(projection PRIVATE rangesort_scheduler rangesort_worker)
 foreach(name calibration-small-workers calibration-large-workers calibration-capped-cache
-             calibration-raw calibration-gzip calibration-10tb
+             calibration-raw calibration-gzip calibration-10tb calibration-export
              validation-raw validation-gzip validation-40tb)
   add_test(NAME projection/${name} COMMAND projection --measured ${name})
 endforeach()

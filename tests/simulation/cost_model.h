@@ -12,6 +12,15 @@
 
 namespace rangesort::simulation {
 
+// Of the coordinator's requests. The defaults are those of the slower of two clusters of VMs.
+struct RequestLatencies {
+  double read_seconds = 0.1;
+  double write_seconds = 0.2;
+  double list_seconds = 0.27;       // Of a few keys.
+  double page_seconds = 0.43;       // Of up to 1,000 keys.
+  double max_page_concurrency = 3;  // Further concurrent pages only slow each other down.
+};
+
 // The defaults describe a server with hard disks, and incompressible records. Rates are in bytes
 // per second, for one host of mean speed.
 struct CostModel {
@@ -33,6 +42,11 @@ struct CostModel {
   double output_fraction = 1;         // and for the output files.
   // Keys are uneven in a way that the sample misses: it sees only the lower half of the order.
   bool has_biased_sample = false;
+  // Blocks that a merge reads to locate a cut within a file. Clustered keys need up to the binary
+  // logarithm of the file's block count.
+  double probes_per_cut = 3;
+  // The source files of each merged output, if one was withdrawn and its source column is read.
+  uint32_t source_count = 0;
   bool has_read_back = true;  // False only for a measured job whose commit did not read its output.
 
   uint32_t disk_count = 4;
@@ -42,15 +56,16 @@ struct CostModel {
 
   double get_rate = INFINITY;  // The store's limits, without the cost of requests.
   double put_rate = INFINITY;
-  double store_request_bytes = 6e6;  // A request costs as much CPU and store time as this data.
-  double store_latency_seconds = 0.03;
+  double store_request_bytes = 6e6;     // A request costs as much CPU and store time as this data.
+  double store_latency_seconds = 0.03;  // Of a worker's request.
+  bool hosts_run_store = false;
   double store_stall_seconds = 0;  // After the loss of a host, if hosts also run the store.
-  double list_seconds_per_file = 0.25e-3;
+  RequestLatencies request_latencies;
 
   // CPU seconds per byte. Sorting and merging each use one thread.
   double sort_cpu_cost = 1.95e-9;
   double merge_cpu_cost = 1.95e-9;
-  double verify_cpu_cost = 0.6e-9;         // Of the read-back, without decompression.
+  double verify_cpu_cost = 0.6e-9;         // Of the read-back, per stored byte.
   double external_read_cpu_cost = 0.9e-9;  // To decode and check a sorted output's blocks.
   double get_cpu_cost = 0.6e-9;
   double put_cpu_cost = 0.6e-9;

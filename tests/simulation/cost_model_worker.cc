@@ -4,9 +4,10 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/memory_layout.h"
-#include "base/parallel.h"
 #include "fetch/fetch_protocol.h"
 #include "output/block_checksums.h"
+#include "output/source_column.h"
+#include "partition/external_runs.h"
 #include "partition/query_evaluator.h"
 #include "worker/batch_planner.h"
 
@@ -17,9 +18,9 @@ constexpr uint64_t kScratchBytes = uint64_t{1} << 44;
 constexpr int kStepsPerStage = 8;
 constexpr uint64_t kMaxGetBytes = 64 * kMiB;   // As in src/storage/s3_storage.cc.
 constexpr int kMultipartRequestCount = 2;      // To create and to complete an upload.
-constexpr double kVerifyGetBytes = 32 * kMiB;  // As in src/input/input_reader.cc.
-constexpr double kExternalGetBytes =
-    16 * kMiB;  // Half of a buffer in src/worker/external_window.cc.
+constexpr double kVerifyGetBytes = 32 * kMiB;  // As in src/worker/verify_task.cc.
+constexpr double kMaxLoadBytes = 16 * kMiB;    // A buffer in src/worker/external_window.cc.
+constexpr int kMetadataRequestCount = 2;       // Concurrent, for a file's seek table and checksums.
 constexpr int64_t kMissingRunPollMs = 200;
 
 uint64_t get_position(const std::string& key) {
@@ -35,9 +36,12 @@ KeyInterval convert_interval(const proto::Interval& interval) {
           interval.has_upper() ? get_key_fraction(interval.upper().key()) : 1};
 }
 
-// Returns the number of blocks that a binary search for one cut reads.
-double count_search_reads(const proto::InputFile& file) {
-  return 1 + std::bit_width(file.size_bytes() / output::kMaxBlockBytes / 2);
+// Returns the bytes that a merge loads, divided by those of their records.
+double get_external_fraction(const CostModel& costs) {
+  constexpr uint64_t kRecordCount = 1 << 20;
+  return costs.input_fraction +
+         static_cast<double>(output::get_source_column_bytes(kRecordCount, costs.source_count)) /
+             (kRecordCount * CostModel::kRecordSize);
 }
 
 // Stands for all runs of one query, or for one sorted file.
@@ -136,9 +140,12 @@ void CostModelWorker::handle_message(const MessagePointer& message) {
 }
 
 void CostModelWorker::RunningTask::add_steps(Step::Kind kind, double size_bytes,
-                                             double request_count) {
+                                             double request_count, double request_concurrency) {
   steps.insert(steps.end(), kStepsPerStage,
-               {kind, size_bytes / kStepsPerStage, request_count / kStepsPerStage});
+               {.kind = kind,
+                .size_bytes = size_bytes / kStepsPerStage,
+                .request_count = request_count / kStepsPerStage,
+                .request_concurrency = request_concurrency});
 }
 
 void CostModelWorker::start_task(const MessagePointer& message) {
@@ -224,51 +231,107 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
   }
 }
 
-void CostModelWorker::add_external_reads(RunningTask& running, double size_bytes,
-                                         double request_count) {
-  running.add_steps(Step::Kind::kReadExternal, size_bytes, request_count);
+// Reads `block_count` blocks and the metadata of `file_count` files.
+void CostModelWorker::add_search_steps(RunningTask& running, double block_count, double file_count,
+                                       double thread_count) {
+  if (block_count == 0) return;
+  const double request_count = block_count + kMetadataRequestCount * file_count;
+  const double round_count =
+      (block_count + file_count) / std::min<double>(thread_count, partition::kExternalConcurrency);
+  running.add_steps(Step::Kind::kSearch, block_count * output::kMaxBlockBytes, request_count,
+                    request_count / round_count);
   cluster_.get_request_count += std::llround(request_count);
 }
 
-// Only for a job without other runs. Each stream searches for both cuts of the range.
+// Only for a job without other runs. Each stream locates the cuts that are within its files, and
+// loads its first blocks. Its further loads are concurrent with the merge.
 void CostModelWorker::plan_merge_steps(RunningTask& running) {
-  const proto::ReduceTask& reduce = running.message->task().reduce();
+  const proto::Task& task = running.message->task();
+  const auto& windows = task.reduce().range().windows();
+  const proto::Interval& first = windows.begin()->interval();
+  const proto::Interval& last = windows.rbegin()->interval();
+  const uint64_t lower = first.has_lower() ? get_position(first.lower().key()) : 0;
+  const uint64_t upper = last.has_upper() ? get_position(last.upper().key()) : UINT64_MAX;
+  const auto& runs = task.reduce().external_input().runs();
+  const double max_load_bytes =
+      std::min(kMaxLoadBytes, static_cast<double>(task.memory_bytes()) / runs.size() / 2);
+  const double stored_record_bytes = get_external_fraction(costs_) * CostModel::kRecordSize;
   double size_bytes = 0;
-  for (const proto::Window& window : reduce.range().windows()) {
-    size_bytes += static_cast<double>(window.unit_count() * CostModel::kRecordSize);
+  double cut_count = 0;
+  double searched_file_count = 0;
+  double file_count = 0;
+  double load_count = 0;
+  for (const proto::ExternalFiles& run : runs) {
+    for (const proto::InputFile& file : run.files()) {
+      const UniformRun records(loop_, file.sorted_range());
+      const uint64_t begin = records.get_ordinal(lower);
+      const uint64_t end = records.get_ordinal(upper);
+      if (begin == end) continue;
+      const int inner_cut_count = (begin > 0 ? 1 : 0) + (end < records.get_record_count() ? 1 : 0);
+      cut_count += inner_cut_count;
+      searched_file_count += std::min(inner_cut_count, 1);
+      ++file_count;
+      size_bytes += static_cast<double>((end - begin) * CostModel::kRecordSize);
+      load_count +=
+          std::ceil(static_cast<double>(end - begin) * stored_record_bytes / max_load_bytes);
+    }
   }
-  double read_count = 0;
-  for (const proto::ExternalFiles& run : reduce.external_input().runs()) {
-    if (!run.files().empty()) read_count += 2 * count_search_reads(run.files(0));
+  add_search_steps(running, cut_count * costs_.probes_per_cut, searched_file_count, runs.size());
+
+  const double requests_per_load = costs_.source_count > 0 ? 2 : 1;
+  const double metadata_count = kMetadataRequestCount * (file_count - searched_file_count);
+  const double get_count = load_count * requests_per_load + metadata_count;
+  const double first_share = runs.size() / std::max<double>(load_count, runs.size());
+  const double concurrency =
+      requests_per_load * std::min<double>(runs.size(), partition::kExternalConcurrency);
+  running.add_steps(Step::Kind::kLoadExternal, size_bytes * first_share,
+                    (get_count - metadata_count) * first_share + metadata_count, concurrency);
+  const double part_count = std::ceil(size_bytes * costs_.output_fraction /
+                                      static_cast<double>(task.output_buffer_bytes()));
+  const double put_count = part_count > 1 ? part_count + kMultipartRequestCount : 1;
+  const double prefetched_share = (1 - first_share) / kStepsPerStage;
+  for (int index = 0; index < kStepsPerStage; ++index) {
+    running.steps.push_back({.kind = Step::Kind::kLoadExternal,
+                             .size_bytes = size_bytes * prefetched_share,
+                             .request_count = (get_count - metadata_count) * prefetched_share,
+                             .request_concurrency = concurrency,
+                             .is_prefetched = true});
+    running.steps.push_back(
+        {Step::Kind::kMergeExternal, size_bytes / kStepsPerStage, put_count / kStepsPerStage});
   }
-  add_external_reads(running, read_count * output::kMaxBlockBytes, read_count);
-  add_external_reads(running, size_bytes,
-                     size_bytes / kExternalGetBytes + reduce.external_input().runs_size());
-  running.add_steps(Step::Kind::kPut, size_bytes, 1 + kMultipartRequestCount);
-  cluster_.put_request_count += 1 + kMultipartRequestCount;
+  cluster_.get_request_count += std::llround(get_count);
+  cluster_.put_request_count += std::llround(put_count);
 }
 
-// Each cut within a file needs a binary search, and each sample a block.
+// Each cut within a file needs its probes, and each sample a block.
 void CostModelWorker::plan_search_steps(RunningTask& running) {
   const proto::Query& query = running.message->task().query();
   const std::vector<uint64_t>& cuts = decode_cuts(query);
   running.search_result = compute_search_result(query);
-  double read_count = 0;
+  double sample_count = 0;
   if (!query.sample_strides().empty()) {
     for (const uint64_t count : running.search_result.counts())
-      read_count += static_cast<double>(count);
+      sample_count += static_cast<double>(count);
   }
+  double cut_count = 0;
+  double searched_file_count = 0;
+  double file_count = 0;
   for (const proto::ExternalFiles& run : query.external_input().runs()) {
     for (const proto::InputFile& file : run.files()) {
       const auto count_left = [&](const std::string& key) {
         return static_cast<double>(std::ranges::upper_bound(cuts, get_position(key)) -
                                    cuts.begin());
       };
-      read_count += count_search_reads(file) * (count_left(file.sorted_range().last_key()) -
-                                                count_left(file.sorted_range().first_key()));
+      const double count =
+          count_left(file.sorted_range().last_key()) - count_left(file.sorted_range().first_key());
+      cut_count += count;
+      searched_file_count += std::min(count, 1.0);
+      ++file_count;
     }
   }
-  add_external_reads(running, read_count * output::kMaxBlockBytes, read_count);
+  add_search_steps(running, cut_count * costs_.probes_per_cut + sample_count,
+                   searched_file_count + std::min(sample_count, file_count),
+                   searched_file_count + sample_count);
 }
 
 // A task's files of one run are adjacent, and stand for one file.
@@ -289,7 +352,8 @@ proto::TaskResult CostModelWorker::compute_search_result(const proto::Query& que
 void CostModelWorker::plan_verify_steps(RunningTask& running) {
   const auto size_bytes = static_cast<double>(
       running.message->task().verify().file().record_count() * CostModel::kRecordSize);
-  const double request_count = std::ceil(size_bytes * costs_.output_fraction / kVerifyGetBytes);
+  // A HEAD precedes the GETs.
+  const double request_count = 1 + std::ceil(size_bytes * costs_.output_fraction / kVerifyGetBytes);
   cluster_.get_request_count += std::llround(request_count);
   running.add_steps(Step::Kind::kVerify, size_bytes, request_count);
 }
@@ -329,7 +393,8 @@ double CostModelWorker::reserve_query(const proto::Query& query) {
   const std::vector<uint64_t>& cuts = decode_cuts(query);
   const double key_count = static_cast<double>(count_records(query)) / index_stride_;
   const double cpu_end_time_ms =
-      reserve_processor((key_count + static_cast<double>(cuts.size()) * query.run_ids_size()) *
+      reserve_processor(host_,
+                        (key_count + static_cast<double>(cuts.size()) * query.run_ids_size()) *
                             costs_.query_step_cpu_seconds,
                         0);
   if (query.record_stride() >= index_stride_) {
@@ -377,40 +442,65 @@ void CostModelWorker::run_step(const std::shared_ptr<RunningTask>& running) {
     return schedule_step(running, cluster_.store_recovery_time_ms);
   ++running->step_index;
   running->finished_bytes += step.size_bytes;
-  schedule_step(running, reserve_step(step, task.memory_bytes()));
+  const double end_time_ms =
+      step.uses_store() ? reserve_store_step(step) : reserve_disk_step(step, task.memory_bytes());
+  if (step.is_prefetched) running->prefetch_end_time_ms = end_time_ms;
+  schedule_step(running,
+                step.is_prefetched ? 0 : std::max(end_time_ms, running->prefetch_end_time_ms));
 }
 
 // `thread_seconds` are those of the task's thread. `transfer_seconds` can use all CPUs.
-double CostModelWorker::reserve_processor(double thread_seconds, double transfer_seconds) {
+double CostModelWorker::reserve_processor(CostModelHost& host, double thread_seconds,
+                                          double transfer_seconds) {
   const double cpu_count = costs_.cpu_count * (1 - costs_.background_cpu_share);
-  return std::max(SharedResource().reserve_time(loop_, thread_seconds / host_.speed),
-                  host_.processor.reserve_time(
-                      loop_, (thread_seconds + transfer_seconds) / host_.speed / cpu_count));
+  return std::max(SharedResource().reserve_time(loop_, thread_seconds / host.speed),
+                  host.processor.reserve_time(
+                      loop_, (thread_seconds + transfer_seconds) / host.speed / cpu_count));
+}
+
+// A host runs few merges or read-backs, so it idles when they all wait for other hosts' servers.
+// The floor rates are means, so a host serves in proportion to its speed. The costs of a sort's
+// transfers were fitted with the task's own host.
+CostModelHost& CostModelWorker::choose_store_host(const Step& step) {
+  if (!costs_.hosts_run_store || step.kind == Step::Kind::kGet || step.kind == Step::Kind::kPut)
+    return host_;
+  std::deque<CostModelHost>& hosts = cluster_.hosts;
+  while (true) {
+    CostModelHost& host = hosts[loop_.draw_integer(0, std::ssize(hosts) - 1)];
+    if (loop_.draw_percent(std::llround(100 * host.speed / hosts.back().speed))) return host;
+  }
+}
+
+// Returns the time at which the step is complete. It uses no resource during the latency of its
+// requests, and then all concurrently.
+double CostModelWorker::reserve_store_step(const Step& step) {
+  using Kind = Step::Kind;
+  const bool is_get = step.kind != Kind::kPut && step.kind != Kind::kMergeExternal;
+  const bool is_output = !is_get || step.kind == Kind::kVerify;
+  const double input_fraction =
+      step.kind == Kind::kLoadExternal ? get_external_fraction(costs_) : costs_.input_fraction;
+  const double file_bytes = step.size_bytes * (is_output ? costs_.output_fraction : input_fraction);
+  const double decode_seconds = step.size_bytes * costs_.external_read_cpu_cost;
+  double thread_seconds = is_get ? 0 : step.size_bytes * costs_.merge_cpu_cost;
+  if (step.kind == Kind::kMergeExternal) thread_seconds += decode_seconds;
+  if (step.kind == Kind::kVerify) thread_seconds += file_bytes * costs_.verify_cpu_cost;
+  const double charged_bytes = file_bytes + step.request_count * costs_.store_request_bytes;
+  const double transfer_seconds =
+      charged_bytes * (is_get ? costs_.get_cpu_cost : costs_.put_cpu_cost) +
+      (step.kind == Kind::kSearch ? decode_seconds : 0);
+  SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
+  const double latency_ms =
+      1000 * step.request_count / step.request_concurrency * costs_.store_latency_seconds;
+  CostModelHost& server = choose_store_host(step);
+  const double rate = (is_get ? costs_.get_rate : costs_.put_rate) * server.speed;
+  return latency_ms + std::max({link.reserve_time(loop_, file_bytes / costs_.link_rate),
+                                server.store.reserve_time(loop_, charged_bytes / rate),
+                                reserve_processor(host_, thread_seconds, 0),
+                                reserve_processor(server, 0, transfer_seconds)});
 }
 
 // Returns the time at which the step is complete. It uses its resources concurrently.
-double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
-  if (step.uses_store()) {
-    const bool is_get = step.kind != Step::Kind::kPut;
-    const bool is_input = step.kind == Step::Kind::kGet;
-    const bool is_external = step.kind == Step::Kind::kReadExternal;
-    const double latency_seconds =
-        costs_.store_latency_seconds / (is_external ? kStorageConcurrency : 1);
-    const double file_bytes = step.size_bytes * (is_input || is_external ? costs_.input_fraction
-                                                                         : costs_.output_fraction);
-    const double read_cpu_cost =
-        is_external ? costs_.external_read_cpu_cost : costs_.verify_cpu_cost;
-    const double thread_cpu_cost = is_get ? read_cpu_cost : costs_.merge_cpu_cost;
-    const double charged_bytes = file_bytes + step.request_count * costs_.store_request_bytes;
-    SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
-    return std::max(
-        {SharedResource().reserve_time(loop_, step.request_count * latency_seconds),
-         link.reserve_time(loop_, file_bytes / costs_.link_rate),
-         host_.store.reserve_time(
-             loop_, charged_bytes / (is_get ? costs_.get_rate : costs_.put_rate) / host_.speed),
-         reserve_processor(is_input ? 0 : step.size_bytes * thread_cpu_cost,
-                           charged_bytes * (is_get ? costs_.get_cpu_cost : costs_.put_cpu_cost))});
-  }
+double CostModelWorker::reserve_disk_step(const Step& step, uint64_t memory_bytes) {
   const bool is_merge = step.kind == Step::Kind::kMergeChunks;
   const double stored_bytes = step.size_bytes * costs_.stored_fraction;
   // Concurrent maps interleave their writes, each of at least half of the staging memory.
@@ -425,7 +515,7 @@ double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
       {SharedResource().reserve_time(loop_, disk_seconds),  // A run is on one disk.
        host_.disks.reserve_time(loop_, disk_seconds / costs_.disk_count),
        reserve_processor(
-           step.size_bytes * (is_merge ? costs_.merge_cpu_cost : costs_.sort_cpu_cost), 0)});
+           host_, step.size_bytes * (is_merge ? costs_.merge_cpu_cost : costs_.sort_cpu_cost), 0)});
 }
 
 void CostModelWorker::start_fetch(const std::shared_ptr<RunningTask>& running) {
@@ -490,7 +580,7 @@ void CostModelWorker::receive_fetch_response(const TaskReference& reference,
   const double end_time_ms =
       std::max({host_.inbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
                 host_.outbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
-                reserve_processor(0, cpu_seconds), running->thread_free_time_ms});
+                reserve_processor(host_, 0, cpu_seconds), running->thread_free_time_ms});
   loop_.schedule_action(process_, compute_delay_ms(loop_, end_time_ms),
                         [this, reference, size_bytes] {
                           const std::shared_ptr<RunningTask> running = reference.lock();

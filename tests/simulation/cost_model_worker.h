@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -13,6 +14,7 @@ namespace rangesort::simulation {
 struct CostModelCluster {
   EventLoop& loop;
   const CostModel& costs;
+  std::deque<CostModelHost>& hosts;
   uint64_t record_count = 0;        // Of the input.
   std::set<uint64_t> missing_runs;  // The names of lost runs. Every batch waits for them.
   uint32_t holder_count = 0;
@@ -53,16 +55,27 @@ class CostModelWorker {
 
  private:
   struct Step {
-    enum class Kind { kGet, kSort, kMergeChunks, kFetch, kPut, kVerify, kReadExternal };
+    enum class Kind {
+      kGet,
+      kSort,
+      kMergeChunks,
+      kFetch,
+      kPut,
+      kVerify,
+      kSearch,        // Reads and decodes single blocks of sorted outputs, on many threads.
+      kLoadExternal,  // Loads their stored blocks.
+      kMergeExternal  // Decodes and merges those, and uploads the result.
+    };
     Kind kind;
     double size_bytes;         // Of the records.
     double request_count = 0;  // To the store.
     KeyInterval interval;      // Of a fetch.
     int edge_count = 0;        // The cuts of a fetch that are no hints.
+    double request_concurrency = 1;
+    bool is_prefetched = false;  // It is concurrent with the next step.
 
     bool uses_store() const {
-      return kind == Kind::kGet || kind == Kind::kPut || kind == Kind::kVerify ||
-             kind == Kind::kReadExternal;
+      return kind != Kind::kSort && kind != Kind::kMergeChunks && kind != Kind::kFetch;
     }
   };
   struct RunningTask {
@@ -73,6 +86,7 @@ class CostModelWorker {
     double total_bytes = 0;  // Summed over the steps.
     double finished_bytes = 0;
     proto::TaskResult search_result;
+    double prefetch_end_time_ms = 0;
     // Of the current fetch.
     std::vector<CostModelHolder*> unrequested_holders;
     size_t undelivered_count = 0;
@@ -80,7 +94,8 @@ class CostModelWorker {
     double thread_free_time_ms = 0;  // The task's thread decodes one response at a time.
 
     // Adds several steps, so that tasks interleave and report progress.
-    void add_steps(Step::Kind kind, double size_bytes, double request_count = 0);
+    void add_steps(Step::Kind kind, double size_bytes, double request_count = 0,
+                   double request_concurrency = 1);
   };
   // Expires when the task is aborted.
   using TaskReference = std::weak_ptr<RunningTask>;
@@ -92,7 +107,8 @@ class CostModelWorker {
   void plan_reduce_steps(RunningTask& running);
   void plan_merge_steps(RunningTask& running);
   void plan_search_steps(RunningTask& running);
-  void add_external_reads(RunningTask& running, double size_bytes, double request_count);
+  void add_search_steps(RunningTask& running, double block_count, double file_count,
+                        double thread_count);
   void plan_verify_steps(RunningTask& running);
   const std::vector<uint64_t>& decode_cuts(const proto::Query& query);
   void fill_query_result(const proto::Query& query, proto::TaskResult& result);
@@ -102,8 +118,10 @@ class CostModelWorker {
   uint64_t count_records(const proto::Query& query) const;
   void schedule_step(const TaskReference& reference, double start_time_ms);
   void run_step(const std::shared_ptr<RunningTask>& running);
-  double reserve_step(const Step& step, uint64_t memory_bytes);
-  double reserve_processor(double thread_seconds, double transfer_seconds);
+  double reserve_disk_step(const Step& step, uint64_t memory_bytes);
+  double reserve_store_step(const Step& step);
+  CostModelHost& choose_store_host(const Step& step);
+  double reserve_processor(CostModelHost& host, double thread_seconds, double transfer_seconds);
   void start_fetch(const std::shared_ptr<RunningTask>& running);
   uint64_t count_permits(const RunningTask& running, size_t added_count) const;
   void send_fetch_requests(const std::shared_ptr<RunningTask>& running);

@@ -5,12 +5,14 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <cmath>
 #include <ctime>
 #include <deque>
 #include <nlohmann/json.hpp>
 
 #include "cost_model_worker.h"
+#include "projection_requests.h"
 #include "projection_scenarios.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/status_builder.h"
@@ -79,10 +81,6 @@ class Projection {
       workers_.at(host_index * worker_count + index).kill_process();
   }
 
-  double get_list_seconds(uint64_t file_count) const {
-    return scenario_.costs.list_seconds_per_file * static_cast<double>(file_count);
-  }
-
   nlohmann::ordered_json create_report(const proto::JobStatus& status) const {
     ReadTotals sweep;
     double query_read_bytes = 0;
@@ -94,7 +92,11 @@ class Projection {
     }
     std::map<std::string, double> phase_seconds(status.phase_seconds().begin(),
                                                 status.phase_seconds().end());
-    phase_seconds["list"] = get_list_seconds(scenario_.input_file_count);
+    phase_seconds["list"] = compute_submission_seconds(scenario_);
+    // The cleanup follows the record of the success.
+    phase_seconds["cleanup"] =
+        get_append_seconds(scenario_.costs) +
+        compute_operation_seconds(scenario_, scheduler::OutputOperation::Kind::kCleanUp, 0);
     double cpu_seconds = 0;
     for (const CostModelHost& host : hosts_) {
       cpu_seconds += host.processor.get_busy_seconds() * scenario_.costs.cpu_count *
@@ -104,7 +106,8 @@ class Projection {
     getrusage(RUSAGE_SELF, &usage);
     return {{"state", proto::JobState_Name(status.state())},
             {"error", status.error().message()},
-            {"projected_seconds", phase_seconds["list"] + status.elapsed_seconds()},
+            {"projected_seconds",
+             phase_seconds["list"] + status.elapsed_seconds() + phase_seconds["cleanup"]},
             {"phase_seconds", phase_seconds},
             {"maps", status.maps().total()},
             {"map_attempts", status.maps().attempts()},
@@ -182,31 +185,35 @@ class Projection {
     for (const scheduler::Effect& effect : effects) apply_effect(effect);
   }
 
+  // Returns the delay until a new record is durable. One write is in progress at a time, and the
+  // next one has all the records that were appended meanwhile.
+  int64_t reserve_append() {
+    const int64_t now_ms = loop_.get_time();
+    const int64_t write_ms = std::llround(1000 * get_append_seconds(scenario_.costs));
+    if (log_end_time_ms_ - write_ms < now_ms)
+      log_end_time_ms_ = std::max(log_end_time_ms_, now_ms) + write_ms;
+    return log_end_time_ms_ - now_ms;
+  }
+
   void apply_effect(const scheduler::Effect& effect) {
-    constexpr int64_t kStorageLatencyMs = 100;
     if (const auto* send = std::get_if<scheduler::SendMessage>(&effect)) {
       loop_.schedule_action(
           1, [this, send = *send] { workers_[send.session_id - 1].handle_message(send.message); });
     } else if (const auto* append = std::get_if<scheduler::AppendRecord>(&effect)) {
       log_bytes_ += append->record.ByteSizeLong();
       proto::apply_log_record(append->record, logged_state_);
-      loop_.schedule_action(kStorageLatencyMs, [this, sequence = append->sequence] {
+      loop_.schedule_action(reserve_append(), [this, sequence = append->sequence] {
         deliver_event([&] { scheduler_.handle_log_durable(sequence); });
       });
     } else if (const auto* operation = std::get_if<scheduler::OutputOperation>(&effect)) {
       scheduler::OutputResult result;
       if (operation->kind == scheduler::OutputOperation::Kind::kPublish)
         result.manifest = scheduler::OutputResult::Manifest::kPublished;
-      uint64_t listed_count = 0;
-      if (operation->kind == scheduler::OutputOperation::Kind::kListInput) {
+      if (operation->kind == scheduler::OutputOperation::Kind::kListInput)
         result.listing.files = create_submission().inputs.value();
-        listed_count = scenario_.input_file_count;
-      } else if (operation->kind == scheduler::OutputOperation::Kind::kCheck) {
-        // It lists the input and the staged files concurrently.
-        listed_count = std::max<uint64_t>(scenario_.input_file_count, operation->job.ranges_size());
-      }
       const int64_t delay_ms =
-          kStorageLatencyMs + std::llround(1000 * get_list_seconds(listed_count));
+          std::llround(1000 * compute_operation_seconds(scenario_, operation->kind,
+                                                        operation->job.ranges_size()));
       loop_.schedule_action(delay_ms, [this, result] {
         deliver_event([&] { scheduler_.handle_output_result("job", result); });
       });
@@ -217,13 +224,14 @@ class Projection {
   EventLoop loop_{1};
   scheduler::Scheduler scheduler_{{.epoch_id = "0123456789abcdef"}, {}, loop_.get_time()};
   proto::PersistentState logged_state_;  // The state log's copy, which counts toward memory.
-  CostModelCluster cluster_{loop_, scenario_.costs};
   std::deque<CostModelHost> hosts_;
+  CostModelCluster cluster_{loop_, scenario_.costs, hosts_};
   std::deque<CostModelWorker> workers_;
   size_t killed_host_count_ = 0;
   double scheduler_seconds_ = 0;
   double longest_event_seconds_ = 0;
   uint64_t log_bytes_ = 0;
+  int64_t log_end_time_ms_ = 0;  // Of the last write that is in progress or due.
 };
 
 }  // namespace
@@ -241,10 +249,21 @@ int main(int argc, char** argv) {
          "--measured", [&](const std::string& name) { scenario = measured_scenarios.at(name); },
          "Starts from a measured job, and fails if the projection is more than 15% off")
       ->check(CLI::IsMember(measured_scenarios));
+  app.add_option_function<std::array<double, 3>>(
+      "--export-on-vms",
+      [&](const std::array<double, 3>& rates) {
+        scenario = create_export_job({rates[0], rates[1], rates[2]});
+      },
+      "Starts from the cluster benchmark's export, given its GET, PUT and exchange bytes/s per "
+      "host");
   app.add_option("--input-bytes", scenario.input_bytes);
   app.add_option("--input-files", scenario.input_file_count);
   app.add_option("--sorted-outputs", scenario.sorted_output_count,
                  "Merges this many outputs; must divide --input-files");
+  app.add_option("--sources", costs.source_count, "Of each merged output, if one was withdrawn");
+  app.add_option("--probes-per-cut", costs.probes_per_cut, "Up to 13 for clustered keys");
+  app.add_option("--store-latency-seconds", costs.store_latency_seconds, "Of a worker's request");
+  app.add_option("--page-seconds", costs.request_latencies.page_seconds, "Of a listing");
   app.add_option("--ranges", scenario.range_count);
   app.add_option("--death-at", scenario.death_progress, "Increasing fractions of the job");
   app.add_option("--holder-loss-at", scenario.holder_loss_progress,

@@ -3,15 +3,22 @@
 namespace rangesort::simulation {
 namespace {
 
-// What cluster_floor measured for one VM, in bytes per second. Each kind of transfer ran alone.
-struct FloorRates {
-  double get_rate;
-  double put_rate;
-  double exchange_rate;
-};
 constexpr double kFloorRequestBytes = 64 * kMiB;
 // The busy share of the CPUs at those rates. Fitted, within the observed 0.75 to 0.98.
 constexpr double kFloorCpuUtilization = 0.83;
+
+// The default latencies are those of VMs with this floor. They were 2.5 times shorter at 161 MB/s.
+constexpr double kDefaultLatencyGetRate = 103e6;
+
+RequestLatencies estimate_latencies(const FloorRates& floor) {
+  const double factor = std::pow(kDefaultLatencyGetRate / floor.get_rate, 2);
+  RequestLatencies latencies;
+  for (double* seconds : {&latencies.read_seconds, &latencies.write_seconds,
+                          &latencies.list_seconds, &latencies.page_seconds}) {
+    *seconds *= factor;
+  }
+  return latencies;
+}
 
 // VMs that also run the store, and whose network tunnels use their CPUs.
 CostModel create_vm_costs(uint32_t host_count, uint32_t cpu_count, const FloorRates& floor) {
@@ -24,8 +31,12 @@ CostModel create_vm_costs(uint32_t host_count, uint32_t cpu_count, const FloorRa
                      .disk_count = 1,
                      .disk_rate = 2e9,
                      .seek_seconds = 0,
+                     .hosts_run_store = true,
                      .store_stall_seconds = 28,
+                     .request_latencies = estimate_latencies(floor),
                      .fetch_request_cpu_seconds = 2e-3};
+  // A busy store takes twice as long as the one that answers the coordinator between phases.
+  costs.store_latency_seconds = 2 * costs.request_latencies.read_seconds;
   const double request_overhead = 1 + costs.store_request_bytes / kFloorRequestBytes;
   costs.get_rate = floor.get_rate * request_overhead;
   costs.put_rate = floor.put_rate * request_overhead;
@@ -37,7 +48,8 @@ CostModel create_vm_costs(uint32_t host_count, uint32_t cpu_count, const FloorRa
 }
 
 // 4 GB of raw scan events for each VM of 2 cores and 8 workers.
-Scenario create_scan_event_job(uint32_t host_count, const FloorRates& floor, double seconds) {
+Scenario create_scan_event_job(uint32_t host_count, const FloorRates& floor,
+                               std::optional<double> seconds) {
   Scenario scenario = {.input_bytes = host_count * 4e9,
                        .input_file_count = host_count * 3907 / 125,
                        .costs = create_vm_costs(host_count, 2, floor),
@@ -86,6 +98,20 @@ Scenario create_counter_id_job(double input_bytes, uint32_t host_count, uint32_t
 
 }  // namespace
 
+Scenario create_export_job(const FloorRates& floor, std::optional<double> seconds) {
+  Scenario scenario = create_scan_event_job(125, floor, seconds);
+  scenario.input_file_count = 2004;
+  scenario.sorted_output_count = 1;
+  CostModel& costs = scenario.costs;
+  costs.input_fraction = costs.output_fraction = 0.097;
+  costs.source_count = 2000;
+  costs.has_read_back = true;
+  // The reducers of an earlier export took 1.9 s/GB. Decoding is a third of that.
+  costs.external_read_cpu_cost = 0.6e-9;
+  costs.merge_cpu_cost = 1.3e-9;
+  return scenario;
+}
+
 std::map<std::string, Scenario> create_measured_scenarios() {
   const Scenario small_workers = create_scan_event_job(125, {158e6, 97e6, 167e6}, 76);
 
@@ -120,6 +146,7 @@ std::map<std::string, Scenario> create_measured_scenarios() {
           {"calibration-raw", few_hosts},
           {"calibration-gzip", compress_job(few_hosts, 49.2)},
           {"calibration-10tb", create_counter_id_job(10e12, 64, 4608, 277)},
+          {"calibration-export", create_export_job({103e6, 81e6, 163e6}, 46.3)},
           {"validation-raw", raw_depot_files},
           {"validation-gzip", compress_job(raw_depot_files, 64.5)},
           {"validation-40tb", full_size}};

@@ -22,6 +22,16 @@ struct Scenario {
   std::optional<double> measured_seconds;
 };
 
+// What cluster_floor measured for one VM, in bytes per second. Each kind of transfer ran alone.
+struct FloorRates {
+  double get_rate;
+  double put_rate;
+  double exchange_rate;
+};
+
+// Returns the export of one night of 500 GB with a withdrawn file, on 125 VMs.
+Scenario create_export_job(const FloorRates& floor, std::optional<double> seconds = std::nullopt);
+
 // Returns jobs of the cluster benchmark, by name.
 std::map<std::string, Scenario> create_measured_scenarios();
 
