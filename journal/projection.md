@@ -192,3 +192,64 @@ The model charged nothing for it. A verify task now costs GETs of 32 MiB on the 
 | 400 TB, with the options above | 1,000 | 40 | 47 | 534 |
 
 The links bound it: 160 GB for each of 250 hosts take 160 s. The second read of recent input files is not modelled.
+
+## The coordinator's requests, and the export
+
+An operation of the coordinator cost 100 ms and a listed file 0.25 ms, and every reducer bisected its cuts. Given the export's
+input, that model gave 49.6 s for the measured 46.3, but only since its errors cancelled: 47 s of reduces where 22 were
+measured, and 2 s of everything else.
+
+| Parameter | Value | Source |
+|---|---|---|
+| The coordinator's read, write, small listing, page | 0.1, 0.2, 0.27, 0.43 s | Traces of a `submit` and a sync, between phases, on VMs with a GET floor of 103 MB/s |
+| The same on other VMs | In proportion to the floor to the power of -2 | **Fitted** to two clusters: at 161 MB/s they took 0.04, 0.08 to 0.2, 0.1 and 0.18 s |
+| Concurrent pages | Three at full speed | 8 pages took 1.4 s, and 24 took 3.3 s, with their hedges |
+| Requests of each operation | `projection_requests.cc` | The code and the traces, including the export's |
+| A worker's latency on VMs | Twice that of a read | 0.17 and 0.29 s in the two sorts' reduces |
+| A cut within a file | Two concurrent GETs, then three probes | [merge-speed](merge-speed.md) |
+| A merge's CPU on VMs | 0.6 + 1.3 s/GB | 1.9 s/GB in an earlier export on the other cluster; the division is assumed |
+
+The state log has one write in progress, of a GET and a PUT. A night has up to three keys for each range. Its pages are serial
+in all three listings, and 16 nights are listed at once. A reducer waits for its first loads, and prefetches the others, with
+their source columns. The read-back hashes only stored bytes.
+
+| Export of 500 GB, s | Before the reduces | Reduces | Commit | Cleanup | Total |
+|---|---|---|---|---|---|
+| Measured, once | 9.6 | 22.2 | 13.6 | 0.9 | 46.3 |
+| First attempt | 9.0 | 17.5 | 8.8 | 0.7 | 35.9, -22% |
+| Latency adds to a transfer, and is doubled; a read-back has a HEAD | 9.0 | 17.9 | 10.2 | 0.7 | 37.8, -18% |
+| and a random host serves each step of a merge or read-back | 9.0 | 20.0 | 11.2 | 0.7 | **40.9, -12%** |
+
+No value was fitted to this total, but the last two changes followed the miss, so **the export is a calibration**. I first
+blamed latency: even 0.44 s, the mean in the export's own trace, gave only 39.5 s. The model's hosts never idled, as each
+served its own tasks. With four tasks for each host in a closed network, a fifth of the hosts have no work, and 26% of the
+real cores idled. Sorts keep their own host, with which their costs were fitted.
+
+The rest of the miss is probably stalls, which the model lacks: 1% of the reduces took over 14 s, and one small listing of the
+commit 2.4 s. The host at half speed is not modelled either; speeds are 0.67 to 1.33, as in the other jobs.
+
+The nine sorts are now off by +10, +9, -1, -3, +2 and -4% (calibration) and by -7, -5 and -3% (validation). Before, it
+was +7, +7, -4, -9, -4, -3 and -13, -12, +1%. They were measured with older builds, which made other requests.
+`projection --export-on-vms GET PUT EXCHANGE` projects the export on another cluster: 24.8 s for `161e6 110e6 224e6`.
+
+### The month
+
+`projection --input-bytes 1.36e15 --hosts 250 --input-files 748000 --sorted-outputs 34 --sources 50000 --tick-ms 500`, with
+all three fractions at 0.15, has 87,500 ranges:
+
+| Model, s | Submission | Search and seal | Reduces | Commit | Minutes | Million GETs |
+|---|---|---|---|---|---|---|
+| Release 2.0 ([month-profile](month-profile.md)) | 187 | About 5,900 | About 3,300 | About 1,000 | 174 | 572 |
+| Its costs, with the new hints and one round | 187 | 291 | 3,261 | 1,002 | 79 | 206 |
+| **Now** | 325 | 325 | 3,246 | 1,168 | **84** | 73 |
+| `--probes-per-cut 13` | 325 | 325 | 3,326 | 1,168 | 86 | 162 |
+| The same with `--page-seconds 0` | 3 | 187 | 3,326 | 819 | 72 | 162 |
+| `--store-latency-seconds 0.2` | 325 | 325 | 3,816 | 1,169 | 94 | 73 |
+
+The links bound the reduces and the read-back, and 2,244 pages each listing. Four rounds of 187 s, for clustered keys, would
+give 93 minutes; that is calculated, and lacks the samples of those rounds. With `--biased-sample`, 40 TB take 17.4 minutes
+on 250 hosts and 239 on 27, and 400 TB take 47. The late file of [month-profile](month-profile.md) takes 19, 33 and 18 minutes.
+
+Not modelled: a sync's claim and log entries ([dataset-requests](dataset-requests.md)), text, the sizes of manifests and of the
+commit's metadata, and the coordinator's CPU time. The scheduler's alone is 66 s for the month, and its longest event 3 s.
+No measurement checks a search, or a merge of more than one large output.
