@@ -8,7 +8,7 @@ Cause: Stores that ignore conditional writes
 
 Known issue: On a store that ignores `If-None-Match` at times, a cut-off leader's delayed PUT makes the state log corrupt until its next snapshot, if the successor was itself replaced before its first lease.
 
-Found by a model tester of the fix of [bug 853](bug-853-replaced-leader-confirms-lost-records.md). It is no regression, but `MINIO_CONN_USER_TIMEOUT=3s` lets a shorter partition cause it.
+Found by a model tester of the fix of [bug 853](bug-853-replaced-leader-confirms-lost-records.md). It is no regression. The script applies the delayed PUT itself; 68 partitions of a distributed MinIO did not cause it.
 
 ## Symptom
 
