@@ -37,11 +37,18 @@ constexpr uint64_t get_search_workspace_bytes(uint64_t max_row_bytes) {
   return kExternalWorkspaceBytes + 4 * max_row_bytes;
 }
 
+// Returns what a reducer's copies of a run's rows and keys take on the heap, if that is too much
+// for the allowance above --memory. As much of the task's memory is then not resident.
+constexpr uint64_t get_row_copy_bytes(uint64_t max_row_bytes) {
+  return max_row_bytes > 128 * kKiB ? 4 * max_row_bytes : 0;
+}
+
 // Returns the least memory in which a reducer buffers `size_bytes` of a run. A buffer that is
 // smaller than a block reads that block several times. Below 64 KiB, maps would cost less.
 constexpr uint64_t get_min_stream_bytes(uint64_t size_bytes, uint32_t unit_size,
                                         uint64_t max_row_bytes) {
-  return std::min(size_bytes, 64 * kKiB) + 2 * uint64_t{unit_size} + 8 * max_row_bytes + 256;
+  return std::min(size_bytes, 64 * kKiB) + 2 * uint64_t{unit_size} + 8 * max_row_bytes +
+         get_row_copy_bytes(max_row_bytes) + 256;
 }
 
 // Returns the part of a reducer's memory that is left for external runs, at least. Windows of the

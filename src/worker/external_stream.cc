@@ -86,6 +86,9 @@ uint64_t ExternalStream::get_min_buffer_bytes() const {
 }
 
 void ExternalStream::set_buffer(std::span<std::byte> buffer) {
+  if (size_bytes_ > 0) {
+    take_prefix(buffer, partition::get_row_copy_bytes(file_->get_range().max_row_bytes()));
+  }
   if (has_sources_ && !buffer.empty()) {
     const size_t count =
         (buffer.size() - alignof(uint32_t)) /

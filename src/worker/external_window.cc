@@ -8,6 +8,7 @@
 #include "base/s3_url.h"
 #include "partition/external_runs.h"
 #include "sort/cut_message.h"
+#include "worker/task_arena.h"
 
 namespace rangesort::worker {
 namespace {
@@ -74,9 +75,13 @@ Status ExternalWindow::open_streams() {
   }
   std::vector<ExternalStream*> streams;
   for (ExternalStream& stream : streams_) streams.push_back(&stream);
+  // The searches, and then the streams, leave pages unused for their copies of long rows.
+  const bool has_long_rows = partition::get_row_copy_bytes(max_row_bytes_) > 0;
+  if (has_long_rows) discard_pages(memory_);
   RS_RETURN_IF_ERROR(visit_streams(streams, memory_,
                                    partition::get_search_workspace_bytes(max_row_bytes_),
                                    &ExternalStream::locate_cuts));
+  if (has_long_rows) discard_pages(memory_);
   workspaces_ = take_prefix(memory_, partition::get_external_workspace_bytes(memory_.size()));
   uint64_t required_bytes = 0;
   for (const ExternalStream& stream : streams_) required_bytes += stream.get_min_buffer_bytes();

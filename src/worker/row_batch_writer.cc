@@ -182,7 +182,7 @@ Status RowBatchWriter::write_steps(ExternalWindow& window, const proto::FetchReq
   RS_ASSIGN_OR_RETURN(const bool uses_chunks, needs_chunks(cuts, is_last));
   const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
   std::optional<std::string> previous_key;
-  for (ExternalWindow::Step step; !step.is_last; previous_key = step.last_key) {
+  for (ExternalWindow::Step step; !step.is_last; previous_key = std::move(step.last_key)) {
     RS_ASSIGN_OR_RETURN(step, window.read_step());
     const std::unique_ptr<sort::RowSource> merger = sort::make_row_merger(step.slices);
     if (!uses_chunks) {

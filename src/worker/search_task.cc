@@ -113,6 +113,8 @@ class SearchedFiles final : public partition::QueriedRun {
         std::min(memory_.size() / workspace_bytes,
                  is_remote ? partition::kExternalConcurrency : kStorageConcurrency);
     RS_CHECK(thread_count > 0);
+    // The decoder's copies of long rows replace the pages that a search leaves unused.
+    if (partition::get_row_copy_bytes(get_range(0).max_row_bytes()) > 0) discard_pages(memory_);
     const size_t batch_size = std::max(
         divide_rounding_up(starts.back() - starts.front(), thread_count), kMinSearchesPerThread);
     std::vector<std::pair<int, size_t>> batches;  // The file and the first search of each.
