@@ -296,3 +296,8 @@ The three fault cases were not verified. The cluster was held for 16 minutes, 70
 
 Question for 128 hosts: with the per-range requests, the small reads and the store's timeout changed, what decides each of these cases now,
 and what decides a CSV night? Each change was developed behind a proxy or in the simulator, and the first run showed that both miss the store's CPU time.
+
+### Old against new
+
+Question for 128 hosts: what does each case take beside release 2.0, alternately on one cluster and verified? The two earlier clusters differ by 40%, and
+the second had a host at half speed, so their runs cannot be compared. The targets are stated for 1,000 workers.
