@@ -6,7 +6,7 @@ Class: wrong answer
 
 Cause: Detection of overlapping files
 
-Known issue: A copy that has grown tenfold and is 25% corrected is sorted again in 3% of cases. So is a corrected one in the middle of a file that is 30 to 100 times as large, in 5 to 45%.
+Known issue: A copy that has grown tenfold and is 25% corrected is sorted again in 3% of cases. So is a corrected one in the middle of a file that is 30 to 100 times as large, in 5 to 45%. So is one that is 25% corrected, also at both ends, and over 31 partitions away, in 5% by calculation.
 
 It is what release 2.0 left of [bug 53](bug-053-grown-copies.md), as a model tester's review of the journal found.
 
@@ -16,7 +16,7 @@ Two shared segments in each of a file's last two doublings show a copy, which ra
 
 ## What remains
 
-A sample survives only if its records were not corrected, and the number of samples is that of the stored digest.
+A sample survives only if its records were not corrected, and the number of samples is that of the stored digest. A distant source has [only four](bug-961-distant-copy-with-other-ends-is-sorted-twice.md); no test shows that case.
 
 ## Tests
 

@@ -40,6 +40,24 @@ def test_unquoted_copy_of_a_source_of_release_2_0_is_found():
     check_disabled_unit_test("provenance", "FindsUnquotedCopyOfSourceOfRelease20")
 
 
+@mark_known_bug(883)
+def test_tenfold_copy_with_other_quoting_is_refused(cluster, storage):
+    def sort_with_copy(name, row_format):
+        storage.write_file(f"{name}/a.csv", b"id,cents\n" + b"".join(
+            b'"P%d",7\n' % index for index in range(3000)))
+        storage.write_file(f"{name}/b.csv", b"id,cents\n" + b"".join(
+            row_format % index for index in range(30_000)))
+        return cluster.run_command(
+            "sort", "--input", storage.get_url(name), "--output", storage.get_url(f"{name}-sorted"),
+            "--key", "id", "--workers", 1, expected_status=None).returncode
+
+    assert sort_with_copy("quoted", b'"P%d",7\n') == 1
+    exit_status = sort_with_copy("unquoted", b"P%d,7\n")
+    assert exit_status in (0, 1)
+    with expect_bug():
+        assert exit_status == 1
+
+
 @mark_known_bug(961)
 def test_distant_copy_that_has_changed_at_both_ends_is_not_sorted(cluster):
     cluster.start(1)

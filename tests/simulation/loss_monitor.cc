@@ -8,9 +8,9 @@ namespace {
 // The documented timeouts. They are not taken from the scheduler, so that a change there is
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
-// It applies to a worker that has not reached a new leader, once that has kMinArrivalCount others.
+// It applies to a worker that has not reached a new leader, once 90% of the known workers have.
 constexpr int64_t kArrivalTimeoutMs = 2500;
-constexpr int kMinArrivalCount = 9;
+constexpr int64_t kMinArrivalsPerAbsentWorker = 9;
 // It applies to a silence once a job with run storage has lost kChurnLossCount workers.
 constexpr int64_t kChurnLossTimeoutMs = 1150;
 constexpr size_t kChurnLossCount = 4;
@@ -314,12 +314,11 @@ void LossMonitor::update_absence(Node node) {
     const int64_t absence_ms =
         coordinator->get_silence_ms(node).value_or(coordinator->get_epoch_age_ms());
     const bool has_churn = has_run_storage_ && worker_loss_count_ >= kChurnLossCount;
-    const auto has_session = [&](const auto& other) {
-      return coordinator->get_silence_ms(other->get_node()).has_value();
-    };
-    const bool is_last_to_arrive =
-        !has_session(world_.workers[node]) && absence_ms < kWorkLossTimeoutMs &&
-        std::ranges::count_if(world_.workers, has_session) >= kMinArrivalCount;
+    const int64_t arrived_count = coordinator->get_arrived_worker_count();
+    const int64_t absent_count =
+        std::max<int64_t>(1, coordinator->get_known_worker_count() - arrived_count);
+    const bool is_last_to_arrive = !coordinator->get_silence_ms(node).has_value() &&
+                                   arrived_count >= kMinArrivalsPerAbsentWorker * absent_count;
     const int64_t timeout_ms = is_last_to_arrive ? kArrivalTimeoutMs : kWorkLossTimeoutMs;
     if (absence_ms + kSampleIntervalMs < (has_churn ? kChurnLossTimeoutMs : timeout_ms)) continue;
     worker.absent_epochs.insert(epoch);

@@ -82,6 +82,7 @@ void ModelCoordinator::receive_frame(SessionId session_id, const std::string& pa
   if (session == sessions_.end()) return;
   if (session->second->role == net::PeerRole::kWorker) {
     const Node node = session->second->to_coordinator->source;
+    arrived_nodes_.insert(node);
     WorkerSession& current = worker_sessions_[node];
     if (current.id != 0 && current.id != session_id) world_.losses.handle_worker_lost(node);
     const int64_t now_ms = world_.loop.get_time();
@@ -142,6 +143,8 @@ void ModelCoordinator::observe_log_progress(const state_log::LogProgress& progre
     epoch_id_ = progress.election->epoch_id;
     election_ms_ = world_.loop.get_time();
     state_ = progress.election->state;
+    known_worker_count_ = state_.worker_ids_size();
+    arrived_nodes_.clear();
     world_.losses.handle_election();
   }
   if (epoch_ != 0) world_.checker.check_durable_sequence(epoch_id_, progress.durable_sequence);

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "coordinator/coordinator_loop.h"
 #include "progress_checker.h"
@@ -45,6 +46,9 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   // late heartbeat continues a silence from which the worker has not recovered.
   std::optional<int64_t> get_silence_ms(Node worker_node) const;
   int64_t get_epoch_age_ms() const { return world_.loop.get_time() - election_ms_; }
+  // The workers that the log had at the election, and those that have sent a message since.
+  int64_t get_known_worker_count() const { return known_worker_count_; }
+  int64_t get_arrived_worker_count() const { return std::ssize(arrived_nodes_); }
 
   // Does nothing if the process is running.
   void start_process(bool standby);
@@ -90,6 +94,8 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   uint64_t epoch_ = 0;
   std::string epoch_id_;
   int64_t election_ms_ = 0;
+  int64_t known_worker_count_ = 0;
+  std::set<Node> arrived_nodes_;
   proto::PersistentState state_;  // After the effects observed so far.
   std::map<Node, WorkerSession> worker_sessions_;
   ProgressChecker progress_checker_{world_};
