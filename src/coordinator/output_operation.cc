@@ -23,6 +23,7 @@
 #include "output/checksum_staging.h"
 #include "output/listed_files.h"
 #include "output/manifest.h"
+#include "output/pinned_url.h"
 #include "output/publication.h"
 #include "output/source_column.h"
 #include "partition/mapped_input.h"
@@ -77,6 +78,25 @@ proto::InputSet pack_mapped_files(const proto::JobRecord& job) {
   return std::move(packer).finish_set();
 }
 
+// Whether the job reads only outputs of a dataset's version, as an export does. That input gains no
+// file and no correction, and each read of it is compared with the checksums of its manifests.
+bool has_immutable_input(const proto::JobRequest& request) {
+  return !request.has_dataset() &&
+         std::ranges::all_of(request.input_urls(), output::has_pinned_version);
+}
+
+// Returns the pinned files of an immutable input, unless a listing has to explain a failed read.
+std::optional<input::InputListing> try_reuse_listing(const proto::JobRecord& job) {
+  if (!has_immutable_input(job.request()) || job.input_change_count() > 0) return std::nullopt;
+  input::InputListing listing;
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (!file.has_digest()) return std::nullopt;
+    listing.files.push_back(file);
+  }
+  return listing;
+}
+
 Result<InputChanges> list_input_changes(const scheduler::OutputOperation& operation) {
   const proto::JobRecord& job = operation.job;
   const auto add_digests = [&job] {
@@ -86,6 +106,7 @@ Result<InputChanges> list_input_changes(const scheduler::OutputOperation& operat
     return result;
   };
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
+  if (has_immutable_input(job.request())) return InputChanges();
   Result<InputChanges> changes;
   run_with_file_filter(job, [&](const input::FileFilter& filter_files) {
     changes =
@@ -131,6 +152,7 @@ Result<std::vector<std::string>> find_duplicate_urls(const proto::JobRecord& job
 OutputResult list_input(const proto::JobRecord& job) {
   const auto inspect_input = [&]() -> Result<input::InputListing> {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
+    if (auto listing = try_reuse_listing(job)) return *std::move(listing);
     Result<input::InputListing> result;
     run_with_file_filter(job, [&](const input::FileFilter& filter_files) {
       result = inspect_job_input(job.request(), {.job = &job, .filter_files = filter_files});

@@ -204,6 +204,7 @@ std::optional<OutputResult> Context::poll_output_operation(
                                                           job.request().dataset().transaction_id();
   }
   if (kind == OutputOperation::Kind::kListInput) {
+    operation.job.set_input_change_count(job.input_change_count());
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
     *operation.job.mutable_splits() = job.splits();
     *operation.job.mutable_mapped_splits() = job.mapped_splits();

@@ -143,6 +143,11 @@ Result<ExportResult> export_partitions(const ExportOptions& options,
   RS_RETURN_IF_ERROR(output::normalize_deduplication(request));
   cluster.complete_request(request);
   JobOutcome outcome = run_job(cluster, request);
+  if (outcome.job.state() == proto::FAILED) {
+    // The job names only the file that it could not read.
+    const Status retention = selection.check_retention();
+    if (absl::IsFailedPrecondition(retention)) return retention;
+  }
   RS_RETURN_IF_ERROR(outcome.status);
   return ExportResult{selection.get_snapshot().version(), std::move(outcome.job)};
 }
