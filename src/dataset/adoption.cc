@@ -198,8 +198,9 @@ Result<Log> adopt_outputs(const std::string& root_url, const AdoptionOptions& op
 
 Status adopt_new_outputs(Log& log, const AdoptionOptions& options) {
   const uint64_t version = log.get_snapshot().version();
-  RS_RETURN_IF_ERROR(log.append([&](const proto::DatasetSnapshot& head) {
-    return extend_log(log.get_root_url(), head, options);
+  const Result<Changes> changes = extend_log(log.get_root_url(), log.get_snapshot(), options);
+  RS_RETURN_IF_ERROR(log.append_if_needed([&](const proto::DatasetSnapshot& head) {
+    return head.version() == version ? changes : extend_log(log.get_root_url(), head, options);
   }));
   return log.get_snapshot().version() == version ? Status() : mark_adopted_outputs(log);
 }

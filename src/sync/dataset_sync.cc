@@ -104,7 +104,10 @@ class DatasetSync {
         [](const PartitionResult& partition) { return !partition.jobs.empty(); });
     const uint64_t synced_version = get_snapshot().version();
     std::jthread lease_deletion;
-    if (has_jobs && is_s3_url(options_.root_url)) {
+    const bool is_store = is_s3_url(options_.root_url);
+    if (has_jobs && is_store &&
+        std::ranges::count(result_.partitions, std::optional(synced_version),
+                           &PartitionResult::lease_deletion_version) == 0) {
       lease_deletion = start_thread(
           [log = *log_]() mutable { dataset::delete_ended_leases(log).IgnoreError(); });
     }
@@ -117,7 +120,7 @@ class DatasetSync {
     for (size_t index = 0; index < targets_.size(); ++index) {
       check_result(targets_[index], result_.partitions[index]);
     }
-    if (has_jobs && (!lease_deletion.joinable() || get_snapshot().version() != synced_version)) {
+    if (has_jobs && (!is_store || get_snapshot().version() != synced_version)) {
       dataset::delete_ended_leases(*log_).IgnoreError();
     }
     return std::move(result_);

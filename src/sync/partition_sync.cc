@@ -151,8 +151,18 @@ class PartitionSync {
     return storage::join_url(log_.get_root_url(), path);
   }
 
+  // On a store, the search for further files hides these requests.
+  std::jthread start_lease_deletion() {
+    if (!std::exchange(has_ended_lease_, false) || !is_s3_url(log_.get_root_url())) return {};
+    return start_thread([this, log = log_]() mutable {
+      const uint64_t version = log.get_snapshot().version();
+      if (dataset::delete_ended_leases(log).ok()) result_.lease_deletion_version = version;
+    });
+  }
+
   Result<PartitionPlan> make_plan(const PartitionTarget& target) {
     if (first_plan_) return *std::exchange(first_plan_, std::nullopt);
+    const std::jthread lease_deletion = start_lease_deletion();
     Result<PartitionPlan> plan =
         plan_target(log_.get_root_url(), log_.get_snapshot(), target, cache_, stop_token_);
     // That code would say that the command was refused before any work.
@@ -482,6 +492,7 @@ class PartitionSync {
       cache_.mapped_hashes.insert(plan.job_file_hashes.begin(), plan.job_file_hashes.end());
     }
     if (dataset::find_transaction(log_.get_snapshot(), transaction.transaction_id()) == nullptr) {
+      has_ended_lease_ = true;
       // Another writer has done the work, or a user does not want it done.
       if (!outcome.status.ok() && !outcome.job.job_id().empty())
         aborted_path_ = transaction.output_path();
@@ -553,7 +564,8 @@ class PartitionSync {
   bool needs_job_ = false;  // For the next plan.
   bool has_rerun_job_ = false;
   bool has_committed_job_ = false;
-  std::string aborted_path_;  // Of the output whose transaction has ended without this command.
+  bool has_ended_lease_ = false;  // Since the last plan.
+  std::string aborted_path_;      // Of the output whose transaction has ended without this command.
   bool was_revision_aborted_ = false;  // Its next plan may have another path.
   Status aborted_status_;
   std::set<std::string> printed_notices_;

@@ -30,6 +30,8 @@ struct PartitionResult {
   Status status;
   bool has_unknown_job = false;  // No other job should be submitted.
   uint64_t version = 0;          // Of the dataset afterwards.
+  // The leases of the transactions that had ended by this version are deleted.
+  std::optional<uint64_t> lease_deletion_version;
 };
 
 // Continues an open transaction of `cluster`, and aborts another's once its lease has expired.

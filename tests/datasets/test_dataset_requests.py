@@ -107,6 +107,46 @@ def test_export_of_a_damaged_range_publishes_nothing(cluster, proxy, damage):
     assert "month/_manifest.json" not in nights.storage.list_files("month")
 
 
+def start_blocked_export(nights, seal_gate):
+    """Returns the command's process once its job has listed its input and awaits the seal."""
+    cluster = nights.cluster
+    earlier_count = cluster.count_faults("coordinator.seal_listing", "block")
+    seal_gate.path.touch()
+    process = cluster.start_process("dataset", "export", nights.url, *nights.get_cluster_options(),
+                                    "--output", nights.storage.get_url("month"))
+    wait_until(lambda: cluster.count_faults("coordinator.seal_listing", "block") > earlier_count,
+               "the export reaches its seal")
+    return process
+
+
+def test_export_lists_its_input_only_in_its_submission(cluster, proxy, seal_gate):
+    nights = sort_two_nights(cluster)
+    process = start_blocked_export(nights, seal_gate)
+    listings = count_requests(proxy, r"^GET \S*prefix=sorted%2F2027-03-0\d%2F\s")
+    seal_gate.open()
+    assert (process.wait_for_exit(), listings.match_count) == (0, 0)
+    check_output(make_merge_job(nights, "sorted"))
+
+
+@pytest.mark.parametrize("change", ["vacuum", "deletion", "replacement"])
+def test_export_reports_input_that_is_lost_before_its_seal(cluster, proxy, seal_gate, change):
+    nights = sort_two_nights(cluster)
+    listed_range = read_manifest(nights.make_nightly_job(DAYS[0]))["ranges"][7]
+    path = f"sorted/{DAYS[0]}/{listed_range['path']}"
+    process = start_blocked_export(nights, seal_gate)
+    if change == "vacuum":
+        nights.run_command("expire", "--partition", DAYS[0])
+        nights.run_command("vacuum", "--retention", "0s")
+    elif change == "deletion":
+        nights.storage.delete_file(path)
+    else:
+        nights.storage.write_file(path, nights.storage.read_file(path)[:-100] + bytes(100))
+    seal_gate.open()
+    assert process.wait_for_exit() == 1
+    assert ("has been vacuumed" if change == "vacuum" else path) in process.read_log()
+    assert "month/_manifest.json" not in nights.storage.list_files("month")
+
+
 def test_directories_beside_a_large_output_are_listed_concurrently(cluster, proxy):
     paths = [*(f"in/a/part-{index:05}.dat" for index in range(1001)),
              "in/0.dat", "in/a-1/b/c.dat", "in/b.dat", "in/c/d.dat"]
@@ -184,6 +224,29 @@ def test_sync_requests_the_files_of_earlier_nights_together(cluster, proxy):
         proxy, *(rf"^GET \S*prefix=scans%2F{day}%2F" for day in DAYS[:3]))
     nights.run_sync()
     assert (have_files_overlapped(), have_listings_overlapped()) == (True, True)
+    nights.check_complete()
+
+
+def test_lease_is_deleted_during_the_search_for_further_files(cluster, proxy):
+    nights = Nights(cluster)
+    nights.add_files(f"{DAYS[0]}/a.dat")
+    is_lease_deleted = threading.Event()
+    overlaps = []
+
+    def wait_for_lease_deletion(request):
+        if f"sorted/{DAYS[0]}/_manifest.json" in nights.storage.list_files("sorted"):
+            overlaps.append(is_lease_deleted.wait(TIMEOUT_SECONDS / 3))
+        request.forward_request()
+
+    def record_lease_deletion(request):
+        is_lease_deleted.set()
+        request.forward_request()
+
+    proxy.add_rule(rf"^GET \S*prefix=scans%2F{DAYS[0]}%2F",
+                   itertools.repeat(wait_for_lease_deletion))
+    proxy.add_rule(r"^DELETE \S*/leases/[0-9a-f]", itertools.repeat(record_lease_deletion))
+    nights.run_sync()
+    assert set(overlaps) == {True}
     nights.check_complete()
 
 
