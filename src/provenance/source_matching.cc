@@ -7,7 +7,9 @@
 #include <bit>
 #include <mutex>
 #include <tuple>
+#include <utility>
 
+#include "base/aligned_buffer.h"
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "provenance/content_digest.h"
@@ -20,37 +22,61 @@ namespace {
 // little else overlaps any of those sources, so a few of them stand for all.
 constexpr size_t kMaxRareKeyCount = 64;
 constexpr size_t kCommonKeyCandidateCount = 4;
-// See list_postings, and journal/month-benchmark.md.
-constexpr size_t kMinSkippedGroupRatio = 16;
+// A filter that many more keys probe than it holds is up to this much larger, for fewer false
+// positives. See journal/month-benchmark.md.
+constexpr size_t kMaxFilterSizeFactor = 16;
 // The filter of 100,000 sources exceeds the processor's caches, so threads overlap its misses.
 constexpr size_t kSourcesPerBatch = 2048;
 constexpr size_t kMaxThreadCount = 8;
 
-// Finds the hashes that are added twice, and at most one in eight of the others. add_hash is
-// thread-safe, and the order of the calls does not matter.
+// Two Bloom filters: of the hashes that were added, and of those that repeat. Neither has false
+// negatives, and the order of the calls affects only the false positives.
 class RepeatedHashFilter {
  public:
-  explicit RepeatedHashFilter(size_t hash_count)
-      : mask_(std::bit_ceil(kSlotsPerHash * hash_count) - 1), slots_(mask_ / kSlotsPerWord + 1) {}
+  // Only with `is_shared` may several threads modify it at once.
+  RepeatedHashFilter(size_t hash_count, bool is_shared) : is_shared_(is_shared) {
+    const size_t word_count = std::bit_ceil(hash_count / kHashesPerWord + 1);
+    // With huge pages, an access misses only the cache, and not the TLB too.
+    if (word_count * sizeof(uint64_t) >= kHugePageBytes) {
+      buffer_ = AlignedBuffer::allocate(word_count * sizeof(uint64_t)).value_or(AlignedBuffer());
+    }
+    if (buffer_.size() == 0) heap_words_.resize(word_count);
+    words_ = {
+        buffer_.size() == 0 ? heap_words_.data() : reinterpret_cast<uint64_t*>(buffer_.data()),
+        word_count};
+  }
 
+  void prefetch_hash(uint32_t hash) const { __builtin_prefetch(&get_word(hash)); }
   void add_hash(uint32_t hash) {
-    std::atomic<uint64_t>& word = slots_[get_word_index(hash)];
-    const uint64_t seen_bit = uint64_t{1} << (hash % kSlotsPerWord);
-    if ((word.fetch_or(seen_bit) & seen_bit) != 0) word |= seen_bit << kSlotsPerWord;
+    const uint64_t bits = select_bits(hash);
+    if ((set_bits(hash, bits) & bits) == bits) mark_repeated(hash);
   }
-  void prefetch_hash(uint32_t hash) const { __builtin_prefetch(&slots_[get_word_index(hash)]); }
-  bool may_repeat(uint32_t hash) const {
-    return (slots_[get_word_index(hash)] >> (kSlotsPerWord + hash % kSlotsPerWord)) & 1;
-  }
+  void mark_repeated(uint32_t hash) { set_bits(hash, select_bits(hash) << 32); }
+  bool may_contain(uint32_t hash) const { return has_bits(hash, select_bits(hash)); }
+  bool may_repeat(uint32_t hash) const { return has_bits(hash, select_bits(hash) << 32); }
 
  private:
-  static constexpr size_t kSlotsPerHash = 8;
-  static constexpr size_t kSlotsPerWord = 32;  // The low half is "seen", the high one "repeated".
+  static constexpr size_t kHashesPerWord = 4;
 
-  size_t get_word_index(uint32_t hash) const { return (hash & mask_) / kSlotsPerWord; }
+  // Returns up to three of the low 32 bits.
+  static uint64_t select_bits(uint32_t hash) {
+    const uint32_t mixed = hash * 0x9e3779b1;  // 2^32 divided by the golden ratio.
+    return 1U << (mixed >> 27) | 1U << (mixed >> 22 & 31) | 1U << (mixed >> 17 & 31);
+  }
+  uint64_t& get_word(uint32_t hash) const { return words_[hash & (words_.size() - 1)]; }
+  bool has_bits(uint32_t hash, uint64_t bits) const {
+    return (std::atomic_ref(get_word(hash)).load(std::memory_order_relaxed) & bits) == bits;
+  }
+  // Returns the previous value of the word.
+  uint64_t set_bits(uint32_t hash, uint64_t bits) {
+    uint64_t& word = get_word(hash);
+    return is_shared_ ? std::atomic_ref(word).fetch_or(bits) : std::exchange(word, word | bits);
+  }
 
-  const size_t mask_;
-  std::vector<std::atomic<uint64_t>> slots_;
+  const bool is_shared_;
+  AlignedBuffer buffer_;
+  std::vector<uint64_t> heap_words_;  // Empty unless buffer_ is.
+  std::span<uint64_t> words_;         // The low half of each is "added", the high one "repeated".
 };
 
 class SourceMatcher {
@@ -78,6 +104,13 @@ class SourceMatcher {
   struct Candidate {
     uint32_t rank;
     bool is_weak;
+  };
+
+  struct RankRange {
+    size_t first_rank;
+    size_t end_rank;
+
+    size_t get_count() const { return end_rank - first_rank; }
   };
 
   const proto::SourceFile& get_file(uint32_t index) const { return *sources_[index].file; }
@@ -128,13 +161,12 @@ class SourceMatcher {
     });
   }
 
-  // Calls `visit` on several threads, for each rank from `first_rank` on.
-  void visit_keys(uint32_t first_rank, const auto& visit) const {
-    const size_t batch_count =
-        divide_rounding_up(ranked_indexes_.size() - first_rank, kSourcesPerBatch);
+  // Calls `visit` on several threads, for each of `ranks`.
+  void visit_keys(RankRange ranks, const auto& visit) const {
+    const size_t batch_count = divide_rounding_up(ranks.get_count(), kSourcesPerBatch);
     const auto visit_batch = [&](size_t batch_index, size_t) {
-      const size_t start_rank = first_rank + batch_index * kSourcesPerBatch;
-      const size_t end_rank = std::min(ranked_indexes_.size(), start_rank + kSourcesPerBatch);
+      const size_t start_rank = ranks.first_rank + batch_index * kSourcesPerBatch;
+      const size_t end_rank = std::min(ranks.end_rank, start_rank + kSourcesPerBatch);
       std::vector<IndexKey> keys;
       for (auto rank = static_cast<uint32_t>(start_rank); rank < end_rank; ++rank) {
         compute_index_keys(get_file(ranked_indexes_[rank]), keys);
@@ -147,40 +179,68 @@ class SourceMatcher {
     run_in_parallel(batch_count, kMaxThreadCount, visit_batch).IgnoreError();
   }
 
+  // The result affects only speed and memory.
+  size_t estimate_key_count(RankRange ranks) const {
+    constexpr size_t kWholeHashCount = 3;
+    size_t key_count = 0;
+    for (size_t rank = ranks.first_rank; rank < ranks.end_rank; ++rank) {
+      const proto::ContentDigest& digest = get_file(ranked_indexes_[rank]).digest();
+      key_count += kWholeHashCount + digest.sketch_size() + digest.unquoted_sketch_size() +
+                   digest.windows().hashes_size() + digest.segment_hashes_size() +
+                   digest.head_hashes_size() + digest.body_hashes_size();
+    }
+    return key_count;
+  }
+
   // Returns the postings of the keys that may repeat, in any order, one for each key of a source.
   std::vector<Posting> list_postings() const {
-    // A key of the first group matters only if a later group has it. If those are small, as a late
-    // file is beside its night, their keys alone make the filter, and all count as repeated.
-    uint32_t first_rank = 0;
-    while (get_group(first_rank) == get_group(0)) ++first_rank;
-    if (first_rank < kMinSkippedGroupRatio * (ranked_indexes_.size() - first_rank)) first_rank = 0;
-    std::atomic<size_t> key_count = 0;
-    visit_keys(first_rank, [&](uint32_t, const auto& keys) { key_count += keys.size(); });
-    RepeatedHashFilter filter((first_rank == 0 ? 1 : kMinSkippedGroupRatio) * key_count);
-    visit_keys(first_rank, [&](uint32_t, const std::vector<IndexKey>& keys) {
+    // Keys that repeat only within one group do not matter, so one group just probes the filter:
+    // the first, or the larger of two.
+    uint32_t later_rank = 0;
+    while (get_group(later_rank) == get_group(0)) ++later_rank;
+    RankRange probing_ranks = {0, later_rank};
+    RankRange added_ranks = {later_rank, ranked_indexes_.size()};
+    size_t probing_key_count = estimate_key_count(probing_ranks);
+    size_t added_key_count = estimate_key_count(added_ranks);
+    if (probing_key_count < added_key_count &&
+        get_group(later_rank) == get_group(ranked_indexes_.size() - 1)) {
+      std::swap(probing_ranks, added_ranks);
+      std::swap(probing_key_count, added_key_count);
+    }
+    RepeatedHashFilter filter(
+        std::clamp(probing_key_count, added_key_count, kMaxFilterSizeFactor * added_key_count),
+        /*is_shared=*/std::max(probing_ranks.get_count(), added_ranks.get_count()) >
+            kSourcesPerBatch);
+    visit_keys(added_ranks, [&](uint32_t, const std::vector<IndexKey>& keys) {
       for (const IndexKey& key : keys) filter.prefetch_hash(key.hash);
-      for (const IndexKey& key : keys) {
-        filter.add_hash(key.hash);
-        if (first_rank > 0) filter.add_hash(key.hash);
-      }
+      for (const IndexKey& key : keys) filter.add_hash(key.hash);
     });
     std::vector<Posting> postings;
-    postings.reserve(key_count);  // Unused capacity takes no memory, unlike doubling.
+    postings.reserve(added_key_count +
+                     probing_key_count);  // Unused capacity takes no memory, unlike doubling.
     std::mutex postings_mutex;
-    visit_keys(0, [&](uint32_t rank, std::vector<IndexKey>& keys) {
-      // Without a branch, the cache misses of one source overlap.
+    // Leaves only the added ones in `keys`.
+    const auto add_postings = [&](uint32_t rank, std::vector<IndexKey>& keys, const auto& is_used) {
+      for (const IndexKey& key : keys) filter.prefetch_hash(key.hash);
       auto end = keys.begin();
       for (const IndexKey key : keys) {
         *end = key;
-        end += static_cast<int>(filter.may_repeat(key.hash));
+        end += static_cast<int>(is_used(key.hash));
       }
-      std::ranges::sort(keys.begin(), end, {}, &IndexKey::hash);
-      end = std::unique(keys.begin(), end,
-                        [](IndexKey left, IndexKey right) { return left.hash == right.hash; });
+      std::ranges::sort(keys.begin(), end, {},
+                        [](IndexKey key) { return std::pair(key.hash, key.is_weak); });
+      keys.erase(std::unique(keys.begin(), end,
+                             [](IndexKey left, IndexKey right) { return left.hash == right.hash; }),
+                 keys.end());
       const std::lock_guard lock(postings_mutex);
-      for (const IndexKey& key : std::span(keys.begin(), end)) {
-        postings.push_back({key.hash, rank, key.is_weak});
-      }
+      for (const IndexKey& key : keys) postings.push_back({key.hash, rank, key.is_weak});
+    };
+    visit_keys(probing_ranks, [&](uint32_t rank, std::vector<IndexKey>& keys) {
+      add_postings(rank, keys, [&](uint32_t hash) { return filter.may_contain(hash); });
+      for (const IndexKey& key : keys) filter.mark_repeated(key.hash);
+    });
+    visit_keys(added_ranks, [&](uint32_t rank, std::vector<IndexKey>& keys) {
+      add_postings(rank, keys, [&](uint32_t hash) { return filter.may_repeat(hash); });
     });
     return postings;
   }

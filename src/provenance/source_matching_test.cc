@@ -73,6 +73,29 @@ TEST(SourceMatchingTest, FindsTheCopiesAmongFewFilesAfterALargeGroup) {
             (std::map<size_t, size_t>{{200, 7}, {202, 201}}));
 }
 
+TEST(SourceMatchingTest, FindsTheCopiesBetweenTwoGroupsOfAnySize) {
+  for (const auto& [earlier_count, later_count] :
+       {std::pair<size_t, size_t>{10, 5000}, {5000, 10}, {3000, 3000}, {200, 300}}) {
+    std::vector<Records> contents;
+    for (uint64_t index = 0; index < earlier_count + later_count; ++index) {
+      contents.push_back(make_records(1000 * index, 100));
+    }
+    contents[earlier_count + 1] = make_records(7000, 130);
+    contents.back() = make_records(1000 * (earlier_count - 1), 130);
+    // A copy within one group is no match.
+    contents[earlier_count + 3] = make_records(1000 * (earlier_count + 2), 130);
+    const std::vector<proto::SourceFile> files = make_sources(contents);
+    std::vector<Source> sources;
+    sources.reserve(files.size());
+    for (const proto::SourceFile& file : files) {
+      sources.push_back({&file, sources.size() < earlier_count ? 0U : 1U});
+    }
+    EXPECT_EQ(
+        list_matches(match_sources(sources)),
+        (std::map<size_t, size_t>{{earlier_count + 1, 7}, {files.size() - 1, earlier_count - 1}}));
+  }
+}
+
 TEST(SourceMatchingTest, FindsOnlyTheCopiesAmongManyFilesWithOneHeaderAndFiller) {
   const Records start = join_records({make_records(0, 15), Records(20, 15)});
   std::vector<Records> contents;
