@@ -160,10 +160,11 @@ ObjectWriter encode_file(const File& file, Samples samples) {
     hashes[std::string(get_expected_hash_name(hash.size()))] = absl::BytesToHexString(hash);
   }
   for (const auto& [name, hash] : hashes.items()) element.add_bytes(name, hash);
-  if (file.has_digest()) {
-    encode_digest(
-        !samples.has_sketches ? provenance::convert_to_legacy_digest(file.digest()) : file.digest(),
-        samples, element);
+  if (!file.has_digest()) return element;
+  if (samples.has_sketches) {
+    encode_digest(file.digest(), samples, element);
+  } else {
+    encode_digest(provenance::convert_to_legacy_digest(file.digest()), samples, element);
   }
   return element;
 }

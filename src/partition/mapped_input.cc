@@ -92,15 +92,16 @@ void visit_mapped_files(const proto::JobRecord& job,
       is_complete = result->second.version_hash() == summarize_split(inputs, split).version_hash;
     }
     if (!is_complete) continue;
-    const proto::MappedSplit unpacked = proto::unpack_contents(result->second);
-    auto content = unpacked.contents().begin();
+    proto::MappedSplit unpacked = proto::unpack_contents(result->second);
+    auto content = unpacked.mutable_contents()->begin();
     for (uint32_t index = split.first_file_index();
          index < split.first_file_index() + split.file_count(); ++index) {
       visit_unmapped_files(index);
       proto::InputFile file = inputs.get_file(index);
       if (estimate_file_bytes(file) == 0) continue;
+      const uint64_t end_offset = content->text_part().end_offset();
       if (split.offset_bytes() == 0) {
-        total = *content;
+        total = std::move(*content);
         is_contiguous = true;
       } else if (content->size_bytes() > 0) {
         is_contiguous = is_contiguous && split.offset_bytes() == total.size_bytes();
@@ -108,14 +109,15 @@ void visit_mapped_files(const proto::JobRecord& job,
         is_contiguous = is_contiguous && content->text_part().start_offset() == text_end_offset;
         provenance::append_digest(*total.mutable_digest(), content->digest());
       }
-      text_end_offset = (content++)->text_part().end_offset();
+      text_end_offset = end_offset;
+      ++content;
       if (split.size_bytes() > 0 || !is_contiguous) continue;
       if (!proto::is_compressed(file) && total.size_bytes() != file.size_bytes()) continue;
       file.set_size_bytes(total.size_bytes());
       file.set_header_bytes(total.header_bytes());
       file.set_trailer_bytes(total.trailer_bytes());
       file.set_is_size_estimated(false);
-      provenance::finish_digest(*file.mutable_digest() = total.digest());
+      provenance::finish_digest(*file.mutable_digest() = std::move(*total.mutable_digest()));
       visit_file(next_index++, std::move(file));
     }
   }

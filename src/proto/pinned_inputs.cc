@@ -14,16 +14,26 @@ namespace {
 // and decoding a block takes about 20 microseconds.
 constexpr uint32_t kFilesPerBlock = 128;
 
+// Valid until this thread's next call. A block with digests has about 1 MB, and a new buffer of
+// that size costs more in page faults than the block's encoding.
+char* get_scratch_buffer(size_t size_bytes) {
+  thread_local std::string buffer;
+  if (buffer.size() < size_bytes) buffer.resize(size_bytes);
+  return buffer.data();
+}
+
 void move_block(InputFileList& list, PackedInputs& packed) {
-  const std::string content = list.SerializeAsString();
-  const auto size_bytes = static_cast<int>(content.size());
-  std::string buffer(LZ4_compressBound(size_bytes), '\0');
-  const int compressed_bytes = LZ4_compress_default(content.data(), buffer.data(), size_bytes,
-                                                    static_cast<int>(buffer.size()));
+  const auto size_bytes = static_cast<int>(list.ByteSizeLong());
+  const int max_compressed_bytes = LZ4_compressBound(size_bytes);
+  char* const content = get_scratch_buffer(static_cast<size_t>(size_bytes) + max_compressed_bytes);
+  char* const buffer = content + size_bytes;
+  list.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(content));
+  const int compressed_bytes =
+      LZ4_compress_default(content, buffer, size_bytes, max_compressed_bytes);
   RS_CHECK(compressed_bytes > 0);
   PackedInputs::Block& block = *packed.add_blocks();
   block.set_size_bytes(size_bytes);
-  block.set_compressed_content(buffer.data(), compressed_bytes);
+  block.set_compressed_content(buffer, compressed_bytes);
   packed.set_file_count(packed.file_count() + list.files_size());
   list.Clear();
 }
@@ -32,10 +42,10 @@ void move_block(InputFileList& list, PackedInputs& packed) {
 void decode_block(const PackedInputs::Block& block, InputFileList& list) {
   const std::string& compressed = block.compressed_content();
   const auto size_bytes = static_cast<int>(block.size_bytes());
-  std::string content(size_bytes, '\0');
-  RS_CHECK(LZ4_decompress_safe(compressed.data(), content.data(),
-                               static_cast<int>(compressed.size()), size_bytes) == size_bytes);
-  RS_CHECK(list.ParseFromString(content));
+  char* const content = get_scratch_buffer(size_bytes);
+  RS_CHECK(LZ4_decompress_safe(compressed.data(), content, static_cast<int>(compressed.size()),
+                               size_bytes) == size_bytes);
+  RS_CHECK(list.ParseFromArray(content, size_bytes));
 }
 
 }  // namespace
