@@ -4,6 +4,7 @@
 
 #include <ctime>
 #include <random>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "base/sizes.h"
@@ -35,6 +36,11 @@ std::string make_key(uint64_t rank) {
 
 // Returns the rank of the first record with at least this key. Digits may be above '9' or zero.
 uint64_t find_rank(const std::string& key) {
+  // A cut between two shippers is shortened, and has no parcel number.
+  if (key[4] == 0) {
+    return *std::ranges::partition_point(std::views::iota(uint64_t{0}, kRecordCount),
+                                         [&](uint64_t rank) { return make_key(rank) < key; });
+  }
   const auto parse_number = [&](size_t offset, size_t size) {
     uint64_t number = 0;
     for (const char digit : key.substr(offset, size))
