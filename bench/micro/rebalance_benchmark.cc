@@ -2,9 +2,10 @@
 // and the evaluation of queries are real. Keys are a formula with uneven prefixes and one hot key.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
 #include <ctime>
 #include <random>
-#include <ranges>
 
 #include "base/parallel.h"
 #include "base/sizes.h"
@@ -38,8 +39,9 @@ std::string make_key(uint64_t rank) {
 uint64_t find_rank(const std::string& key) {
   // A cut between two shippers is shortened, and has no parcel number.
   if (key[4] == 0) {
-    return *std::ranges::partition_point(std::views::iota(uint64_t{0}, kRecordCount),
-                                         [&](uint64_t rank) { return make_key(rank) < key; });
+    return *std::partition_point(boost::counting_iterator<uint64_t>(0),
+                                 boost::counting_iterator<uint64_t>(kRecordCount),
+                                 [&](uint64_t rank) { return make_key(rank) < key; });
   }
   const auto parse_number = [&](size_t offset, size_t size) {
     uint64_t number = 0;
