@@ -352,8 +352,10 @@ Result<std::optional<output::SourceColumnWriter>> create_source_column(
   for (const proto::Window& window : task.range().windows()) {
     unit_count += window.unit_count() + task.range().max_count_error();
   }
+  // The units of an external run are bytes of text, without the headers of rows.
+  const bool has_row_headers = job.format.has_rows() && !task.has_external_input();
   const uint64_t max_bytes = output::get_source_column_bytes(
-      job.format.has_rows() ? unit_count / sort::kRowHeaderBytes : unit_count, job.source_count);
+      has_row_headers ? unit_count / sort::kRowHeaderBytes : unit_count, job.source_count);
   const uint64_t encoder_bytes =
       task.compression() == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
   const uint64_t buffer_bytes =
