@@ -252,6 +252,9 @@ void declare_sync(OptionSet& set, CommandOptions& options) {
                          sync.last_partition);
   set.add_flag("--prepare", "Also sort those after --through into runs, and publish none of them",
                options.job.prepare);
+  set.add_flag("--allow-duplicate-records",
+               "Without --input: a URL in --allow-overlap may repeat the dataset's records",
+               sync.allows_duplicate_records);
   set.add_strings({"--rebuild", "NAME", "Sort this partition's deleted outputs again"},
                   sync.rebuilt_partitions);
   set.add_value({"--watch", "DURATION", "Repeat at this interval, until SIGINT or SIGTERM"},

@@ -193,10 +193,12 @@ class StepBuilder {
                added_count, count_removals(entry_.related_record_count()),
                {format_withdrawal(entry_.related_partition(), entry_.related_url()), sync_command});
     }
-    const bool may_repeat = is_live || !entry_.has_related_source();
+    // Only a step that warns may repeat records. The others check the dataset again when they run.
+    const bool may_repeat = is_live || entry_.related_url().empty();
     add_step(entry_.is_changed() && !is_live ? "replace" : "add",
              addition + (may_repeat ? ", although the dataset may then have some twice" : ""),
-             added_count, count_removals(0), {sync_command});
+             added_count, count_removals(0),
+             {sync_command + (may_repeat ? " --allow-duplicate-records" : "")});
   }
 
   const std::string& root_url_;

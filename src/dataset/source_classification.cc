@@ -41,6 +41,14 @@ bool has_changed(const FileFacts& facts) {
          !has_previous_content(facts);
 }
 
+bool is_overlap_admitted(const FileFacts& facts) {
+  return facts.is_admitted && facts.allows_overlap;
+}
+
+bool may_be_alias(const FileFacts& facts, const KnownSource& equal_source) {
+  return equal_source.takes_aliases && has_same_bytes(*facts.file, equal_source.row.file());
+}
+
 Verdict repeat_entry(const FileFacts& facts) {
   return {.kind = Kind::kPending, .reason = facts.recorded_entry->reason(), .repeats_entry = true};
 }
@@ -102,7 +110,7 @@ Verdict classify_overlap(const FileFacts& facts, const SourceSet& replaced_sourc
     verdict = make_pending(PendingFile::CLAIMED, other);
   }
   if (is_change || verdict.reason == PendingFile::OVERLAPPING) return verdict;
-  if (facts.retracted_source != nullptr) {
+  if (facts.retracted_source != nullptr && !facts.is_admitted) {
     return make_pending(PendingFile::OVERLAPPING, facts.retracted_source);
   }
   return is_verdict_binding(facts) ? repeat_entry(facts) : verdict;
@@ -125,9 +133,9 @@ Verdict classify_content(const FileFacts& facts, const SourceSet& replaced_sourc
   const KnownSource* variant = nullptr;  // With other line ends, or without aliases.
   for (const KnownSource* const source : facts.equal_sources) {
     if (source->state != State::kLive || source == facts.previous || original != nullptr) continue;
-    if (source->takes_aliases && has_same_bytes(*facts.file, source->row.file())) {
+    if (may_be_alias(facts, *source)) {
       original = source;
-    } else if (!facts.is_admitted) {
+    } else if (!is_overlap_admitted(facts)) {
       variant = source;
     }
   }
@@ -152,9 +160,28 @@ Verdict classify_content(const FileFacts& facts, const SourceSet& replaced_sourc
   return make_pending(PendingFile::AMBIGUOUS, facts.absent_source);
 }
 
+bool is_retracted(const KnownSource& source) {
+  return source.state == State::kReplaced || source.state == State::kWithdrawn;
+}
+
+// Returns a source whose records the file would repeat even without that of its verdict and its
+// own old content, or null.
+const KnownSource* find_other_overlap(const FileFacts& facts, const Verdict& verdict) {
+  if (facts.allows_overlap) return nullptr;
+  const auto is_other = [&](const KnownSource* source) {
+    return source != verdict.source && source != facts.previous && !is_retracted(*source);
+  };
+  for (const KnownSource* const source : facts.equal_sources) {
+    if (is_other(source) && !may_be_alias(facts, *source)) return source;
+  }
+  const auto other = std::ranges::find_if(facts.overlapping_sources, is_other);
+  return other == facts.overlapping_sources.end() ? nullptr : *other;
+}
+
 void set_related_source(const KnownSource& source, PendingFile& pending) {
   *pending.mutable_related_source() = source.id;
   pending.set_related_record_count(source.row.record_count());
+  if (is_retracted(source)) pending.set_related_url(source.row.file().url());
   if (source.holders.empty()) return;
   pending.set_related_url(source.holders[0].url);
   pending.set_related_partition(source.holders[0].partition);
@@ -177,8 +204,8 @@ std::string describe_source(const FileFacts& facts, const Verdict& verdict) {
     return fmt::format("it may correct {}, which is no longer in the input", name);
   }
   if (verdict.reason != PendingFile::CHANGED) {
-    const bool is_retracted = source.state == State::kReplaced || source.state == State::kWithdrawn;
-    return fmt::format("the source is {}{}", name, is_retracted ? ", whose records have left" : "");
+    return fmt::format("the source is {}{}", name,
+                       is_retracted(source) ? ", whose records have left" : "");
   }
   if (may_be_misdelivered(facts, verdict)) {
     return fmt::format(
@@ -210,7 +237,7 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
   }
   const std::vector<provenance::SourceMatch> matches = provenance::match_sources(sources);
   for (size_t match_index = 0; match_index < matches.size(); ++match_index) {
-    const auto [relation, earlier_match_index] = matches[match_index];
+    const auto [relation, earlier_match_index, second_index] = matches[match_index];
     const size_t earlier_index = file_indexes[earlier_match_index];
     Verdict& verdict = verdicts[file_indexes[match_index]];
     if (relation != Relation::kDifferent && options.keeps_duplicates) {
@@ -220,7 +247,8 @@ void classify_repetitions(std::span<const FileFacts> files, const Classification
       verdict = verdicts[earlier_index].is_sorted()
                     ? Verdict{.kind = Kind::kAlias, .earlier_index = earlier_index}
                     : verdicts[earlier_index];
-    } else if (relation != Relation::kDifferent && !files[file_indexes[match_index]].is_admitted) {
+    } else if (relation != Relation::kDifferent &&
+               !is_overlap_admitted(files[file_indexes[match_index]])) {
       verdict = make_pending(PendingFile::OVERLAPPING);
       verdict.earlier_index = earlier_index;
     }
@@ -318,9 +346,16 @@ PendingFile make_pending_file(std::span<const FileFacts> files, std::span<const 
   pending.set_is_held(verdict.is_held);
   if (verdict.source != nullptr) {
     set_related_source(*verdict.source, pending);
-    // No step then withdraws the original.
-    if (may_be_misdelivered(files[index], verdict)) pending.clear_related_url();
     pending.set_message(describe_source(files[index], verdict));
+    const KnownSource* const other = find_other_overlap(files[index], verdict);
+    if (other != nullptr) {
+      *pending.mutable_message() += fmt::format(
+          "; it also has records of path={} of partition={}, so to replace that file, withdraw it "
+          "first",
+          other->row.file().url(), other->partition);
+    }
+    // Without related_url, no step withdraws the source, and each that adds the file warns.
+    if (other != nullptr || may_be_misdelivered(files[index], verdict)) pending.clear_related_url();
   } else if (files[index].ambiguity != nullptr) {
     pending.set_message(*files[index].ambiguity);
   } else if (verdict.earlier_index) {

@@ -44,7 +44,8 @@ struct KnownSource {
 struct FileFacts {
   const proto::SourceFile* file = nullptr;  // With its digest, unless it is empty.
   bool allows_overlap = false;              // A pattern of --allow-overlap matches it.
-  // The command has its absolute URL in --allow-overlap, which admits it whatever its verdict.
+  // The command has its absolute URL in --allow-overlap, which admits it whatever its verdict. Only
+  // with allows_overlap may it then share records with a live source.
   bool is_admitted = false;
   bool is_approved = true;    // If it is a change, the command has seen this content.
   bool is_orphaned = false;   // No source accounts for it, but its content may not be new.

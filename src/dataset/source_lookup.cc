@@ -202,14 +202,19 @@ class SourceLookup {
   Status find_overlapping_sources() {
     std::vector<FileFacts*> files;
     for (FileFacts& facts : result_.files) {
-      if (!provenance::has_no_records(*facts.file) && facts.equal_sources.empty() &&
+      // A change to withdrawn content is no alias, so its step would add records.
+      const bool has_equal_source =
+          std::ranges::any_of(facts.equal_sources, [&](const KnownSource* source) {
+            return source->state != State::kWithdrawn || !has_records_at_url(facts);
+          });
+      if (!provenance::has_no_records(*facts.file) && !has_equal_source &&
           !has_previous_content(facts)) {
         files.push_back(&facts);
       }
     }
     if (files.empty()) return {};
-    // A file gets one match from each comparison. The sources that may be retracted have their own,
-    // so that they hide no other.
+    // A file gets at most two matches from each comparison. The sources that may be retracted have
+    // their own, so that they hide no other.
     Rows rows;
     for (const SourceKey& key : changed_keys_) rows.emplace_back(key, &result_.sources[key].row);
     provenance::CandidateFilter filter = make_candidate_filter(files);
@@ -265,7 +270,7 @@ class SourceLookup {
       sources.push_back({.file = facts->file, .group_index = 1});
     const std::vector<provenance::SourceMatch> matches = provenance::match_sources(sources);
     for (size_t index = 0; index < files.size(); ++index) {
-      const auto [relation, range_index] = matches[ranges.size() + index];
+      const auto [relation, range_index, second_index] = matches[ranges.size() + index];
       if (relation == Relation::kDifferent) continue;
       RS_ASSIGN_OR_RETURN(
           const bool is_retracted,
@@ -441,6 +446,7 @@ class SourceLookup {
       const provenance::SourceMatch& match = matches[rows.size() + index];
       if (match.relation == Relation::kDifferent) continue;
       visit_match(*files[index], rows[match.earlier_index], match.relation);
+      if (match.second_index) visit_match(*files[index], rows[*match.second_index], match.relation);
     }
   }
 
@@ -526,6 +532,12 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
     FileFacts& facts = result.files[index];
     facts.allows_overlap = input::allows_overlap(request.input_options(), facts.file->url());
     facts.is_admitted = facts.allows_overlap && options.is_admitted(facts.file->url());
+    if (facts.is_admitted && !options.allows_duplicate_records) {
+      proto::InputOptions standing_options;
+      *standing_options.mutable_overlap_patterns() = request.input_options().overlap_patterns();
+      remove_exact_overlap_pattern(facts.file->url(), standing_options);
+      facts.allows_overlap = input::allows_overlap(standing_options, facts.file->url());
+    }
     facts.is_orphaned = result.records[index].is_orphaned;
   }
   mark_orphaned_files(view, result.files);
@@ -554,6 +566,14 @@ Result<LookupResult> look_up_sources(const PartitionView& view, const proto::Job
 
 bool has_exact_overlap_pattern(const proto::InputOptions& options, const std::string& url) {
   return has_exact_url(options.overlap_patterns(), url);
+}
+
+void remove_exact_overlap_pattern(const std::string& url, proto::InputOptions& options) {
+  auto& patterns = *options.mutable_overlap_patterns();
+  const auto is_exact = [&](const std::string& pattern) {
+    return has_exact_url(std::span(&pattern, 1), url);
+  };
+  patterns.erase(std::remove_if(patterns.begin(), patterns.end(), is_exact), patterns.end());
 }
 
 Result<std::vector<bool>> find_committed_content(const PartitionView& view,

@@ -35,6 +35,7 @@ struct LookupOptions {
   const absl::flat_hash_set<uint64_t>* listed_url_hashes = nullptr;
   // Whether the command has the absolute URL of this file in --allow-overlap.
   std::function<bool(const std::string&)> is_admitted = [](const std::string&) { return false; };
+  bool allows_duplicate_records = true;  // Otherwise that URL allows no overlap with a live source.
   std::set<std::string_view> named_directory_urls;  // Of the inputs in the command, if known.
   // The files are those of an adopted output, so only a source that they match counts.
   bool are_files_sorted = false;
@@ -57,6 +58,7 @@ struct LookupResult {
 // Returns whether a pattern of --allow-overlap is `url` itself. Any other pattern may be meant for
 // all files of a kind, and not for one pending file.
 bool has_exact_overlap_pattern(const proto::InputOptions& options, const std::string& url);
+void remove_exact_overlap_pattern(const std::string& url, proto::InputOptions& options);
 
 // Finds equal sources in all partitions that compare sources with the view's. Finds overlapping
 // ones and ranges in the view's partition and in the kOverlapPartitionCount partitions nearest to

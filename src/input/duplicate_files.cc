@@ -28,7 +28,7 @@ Result<std::vector<uint32_t>> find_duplicate_files(std::span<const proto::Source
   const std::vector<provenance::SourceMatch> matches = provenance::match_sources(sources);
   RefusalList refusals;
   for (size_t index = inherited_count; index < sources.size(); ++index) {
-    const auto [relation, earlier_index] = matches[index];
+    const auto [relation, earlier_index, second_index] = matches[index];
     if (relation == Relation::kEqual && policy == proto::DUPLICATES_SKIP) {
       skipped_indexes.push_back(index - inherited_count);
     } else if (relation != Relation::kDifferent) {

@@ -117,7 +117,7 @@ class HeldFileFinder {
     }
     const std::vector<provenance::SourceMatch> matches = provenance::match_sources(sources);
     for (size_t index = 0; index < files.size(); ++index) {
-      const auto [relation, source_index] = matches[source_count + index];
+      const auto [relation, source_index, second_index] = matches[source_count + index];
       // Equal samples do not show equal files.
       try_refuse_file(files[index], sources[source_index],
                       std::max(relation, Relation::kOverlapping));

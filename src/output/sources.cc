@@ -165,7 +165,7 @@ void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& 
   }
   const std::vector<provenance::SourceMatch> matches = provenance::match_sources(sources);
   for (size_t index = 0; index < sources.size(); ++index) {
-    const auto [relation, earlier_index] = matches[index];
+    const auto [relation, earlier_index, second_index] = matches[index];
     if (relation == provenance::Relation::kDifferent) continue;
     if (outputs.size() == 1) {
       refusals.add_refusal(sources[index].file->url(),

@@ -120,10 +120,18 @@ class SourceMatcher {
   uint32_t get_group(uint32_t rank) const { return sources_[ranked_indexes_[rank]].group_index; }
 
   void compare_pair(uint32_t index, uint32_t earlier_index, Relation expected_relation) {
-    if (sources_[index].group_index != sources_[earlier_index].group_index &&
-        expected_relation < matches_[index].relation &&
-        compare_sources(get_file(index), get_file(earlier_index)) == expected_relation) {
-      matches_[index] = {expected_relation, earlier_index};
+    SourceMatch& match = matches_[index];
+    const bool is_closer = expected_relation < match.relation;
+    const bool is_second = match.relation == Relation::kOverlapping && !match.second_index;
+    if (sources_[index].group_index == sources_[earlier_index].group_index ||
+        (!is_closer && !is_second) ||
+        compare_sources(get_file(index), get_file(earlier_index)) != expected_relation) {
+      return;
+    }
+    if (is_closer) {
+      match = {expected_relation, earlier_index};
+    } else {
+      match.second_index = earlier_index;
     }
   }
 

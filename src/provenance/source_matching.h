@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,6 +25,7 @@ struct Source {
 struct SourceMatch {
   Relation relation = Relation::kDifferent;
   uint32_t earlier_index = 0;
+  std::optional<uint32_t> second_index = std::nullopt;  // Only for kOverlapping: another such one.
 };
 
 // Returns for each of `sources` its closest relation to one in an earlier group. An equal one is

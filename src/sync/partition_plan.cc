@@ -285,6 +285,7 @@ class PartitionPlanner {
     options.is_admitted = [&](const std::string& url) {
       return dataset::has_exact_overlap_pattern(target_.request.input_options(), url);
     };
+    options.allows_duplicate_records = target_.allows_duplicate_records;
     for (const std::string& url : target_.request.input_urls()) {
       options.named_directory_urls.insert(input::get_root_url(url));
     }
@@ -562,6 +563,12 @@ class PartitionPlanner {
 
   void set_job_request(const std::string& output_path) {
     plan_.job_request = request_;
+    // The claim of a first output would admit the files that this plan has left pending.
+    for (const PendingFile& pending : outcome_.pending_files) {
+      if (target_.allows_duplicate_records || !request_.has_input_options()) break;
+      dataset::remove_exact_overlap_pattern(pending.file().url(),
+                                            *plan_.job_request->mutable_input_options());
+    }
     plan_.job_request->set_stores_sources(stores_sources());
     plan_.job_request->set_output_url(storage::join_url(view_.root_url, output_path));
     plan_.job_request->mutable_dataset()->set_root_url(view_.root_url);

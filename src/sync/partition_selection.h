@@ -50,13 +50,14 @@ struct PartitionTarget {
   bool is_preparation = false;
   bool rebuilds_deleted_outputs = false;
   bool replaces_changed_files = false;
-  bool submits_refused_input = false;  // The coordinator then shows the refusal, and alerts.
-  bool needs_job = false;              // Even if no file is unsorted.
-  bool is_only_listed = false;         // Its plan has only listing_hash.
-  bool stops_at_late_files = false;    // Its plan is then kCancelled, before any of them is read.
-  bool is_watched = false;             // A later round takes what this one leaves.
-  bool is_nightly = false;             // The command is about one night, which may be another.
-  bool is_only_withdrawal = false;     // Late files stay pending.
+  bool allows_duplicate_records = true;  // Of the files whose URLs are in --allow-overlap.
+  bool submits_refused_input = false;    // The coordinator then shows the refusal, and alerts.
+  bool needs_job = false;                // Even if no file is unsorted.
+  bool is_only_listed = false;           // Its plan has only listing_hash.
+  bool stops_at_late_files = false;      // Its plan is then kCancelled, before any of them is read.
+  bool is_watched = false;               // A later round takes what this one leaves.
+  bool is_nightly = false;               // The command is about one night, which may be another.
+  bool is_only_withdrawal = false;       // Late files stay pending.
 };
 
 struct PartitionSelection {

@@ -162,6 +162,7 @@ Status add_declarations(const SyncOptions& options, PartitionTarget& target) {
   request.set_priority(job.priority);
   request.set_deadline_unix_ms(job.deadline_unix_ms);
   target.replaces_changed_files = options.replaces_changed_files;
+  target.allows_duplicate_records = options.allows_duplicate_records;
   return {};
 }
 

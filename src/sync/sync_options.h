@@ -41,6 +41,7 @@ struct SyncOptions {
   std::vector<std::string> forgotten_mounts;
   std::vector<std::string> forgotten_templates;  // Results of resolve_template.
   bool replaces_changed_files = false;
+  bool allows_duplicate_records = false;  // A command with --input implies it.
   std::optional<proto::IdentityScope> identity_scope;
   std::optional<proto::CorrectionMethod> correction_method;
   std::optional<int64_t> expected_interval_ms;

@@ -5,7 +5,7 @@ import pytest
 
 from support.datasets import Dataset, make_scans
 from support.nights import DAYS
-from support.pending_files import get_steps, list_pending_files, run_step
+from support.pending_files import get_steps, list_pending_files, run_printed_command, run_step
 
 FIRST, SECOND = DAYS[:2]
 REPLACE = ("--changed-files", "replace")
@@ -317,3 +317,57 @@ def test_text_copy_with_other_quotes_or_line_ends_waits_for_its_step(cluster, li
     assert list_pending_files(dataset) == [(f"{SECOND}/b.csv", "overlapping")]
     run_step(dataset, f"{SECOND}/b.csv", "add")
     assert dataset.run_read("--no-header").stdout.count(b"\n") == 200
+
+
+def test_copy_of_two_files_replaces_them_only_after_a_withdrawal(dataset):
+    parts = [dataset.deliver_file(f"{FIRST}/{name}.dat") for name in "ab"]
+    dataset.run_sync()
+    path = f"{FIRST}/day.dat"
+    joined = dataset.deliver_file(path, np.vstack([*parts, make_scans(50)]))
+    check_pending(dataset, (path, "overlapping"))
+    assert list(get_steps(dataset, path)) == ["keep", "add"]
+    dataset.withdraw_file(f"{FIRST}/b.dat", expected_status=None)
+    check_pending(dataset, (path, "overlapping"))
+    run_step(dataset, path, "replace")
+    assert dataset.check_records([joined]) == ""
+
+
+@pytest.mark.parametrize("day, has_other_file", [(FIRST, False), (SECOND, False), (SECOND, True)])
+def test_outdated_step_does_not_repeat_records(dataset, records, day, has_other_file):
+    paths = [f"{FIRST}/b.dat", f"{day}/c.dat"]
+    grown = [dataset.deliver_file(path, np.vstack([records, make_scans(50)])) for path in paths]
+    check_pending(dataset, *((path, "overlapping") for path in paths))
+    outdated_step = get_steps(dataset, paths[1])["replace"]
+    run_step(dataset, paths[0], "replace")
+    others = [dataset.deliver_file(f"{day}/other.dat")] if has_other_file else []
+    for command in outdated_step["commands"]:
+        run_printed_command(dataset, command)
+    assert list_pending_files(dataset) == [(paths[1], "overlapping")]
+    dataset.check_records([grown[0], *others])
+    run_step(dataset, paths[1], "replace")
+    assert dataset.check_records([grown[1], *others]) == ""
+
+
+@pytest.mark.parametrize("is_withdrawn_content", [False, True])
+def test_step_warns_if_a_change_overlaps_another_file(dataset, records, is_withdrawn_content):
+    path = f"{FIRST}/c.dat"
+    dataset.deliver_file(path)
+    dataset.run_sync()
+    dataset.withdraw_file(path)
+    grown = dataset.deliver_file(f"{FIRST}/b.dat", np.vstack([records, make_scans(50)]))
+    dataset.run_sync(expected_status=4)
+    run_step(dataset, f"{FIRST}/b.dat", "replace")
+    changed = dataset.deliver_file(path, records if is_withdrawn_content else records[:300])
+    check_pending(dataset, (path, "changed"))
+    assert "twice" in get_steps(dataset, path)["add"]["effect"]
+    run_step(dataset, path, "add")
+    assert dataset.check_records([grown, changed]) == ""
+
+
+def test_held_correction_that_overlaps_another_file_has_no_replace_step(dataset, records):
+    other = dataset.deliver_file(f"{FIRST}/b.dat")
+    dataset.deliver_file(f"{SECOND}/copy.dat", records)
+    dataset.run_sync()
+    dataset.deliver_file(ORIGINAL, np.vstack([records, other]))
+    check_pending(dataset, (ORIGINAL, "changed"))
+    assert list(get_steps(dataset, ORIGINAL)) == ["keep", "add"]
