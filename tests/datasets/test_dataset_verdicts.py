@@ -169,7 +169,9 @@ def test_overlapping_correction_waits_as_changed_once_its_old_content_has_a_copy
     check_pending(dataset, (ORIGINAL, "overlapping"), options=REPLACE)
     dataset.deliver_file(f"{FIRST}/copy.dat", records)
     check_pending(dataset, (ORIGINAL, "changed"))
-    run_step(dataset, ORIGINAL, "replace")
+    dataset.withdraw_file(ORIGINAL, expected_status=None)
+    assert "twice" in get_steps(dataset, ORIGINAL)["add"]["effect"]
+    run_step(dataset, ORIGINAL, "add")
     assert dataset.check_records([other, other[:300]]) == ""
 
 
@@ -345,7 +347,7 @@ def test_outdated_step_does_not_repeat_records(dataset, records, day, has_other_
     assert list_pending_files(dataset) == [(paths[1], "overlapping")]
     dataset.check_records([grown[0], *others])
     run_step(dataset, paths[1], "replace")
-    assert dataset.check_records([grown[1], *others]) == ""
+    assert dataset.check_records([*others, grown[1]]) == ""
 
 
 @pytest.mark.parametrize("is_withdrawn_content", [False, True])
