@@ -1,12 +1,10 @@
 # Bug 1012: step ignores correction in other partition
 
-State: open
+State: fixed
 
 Class: wrong answer
 
 Cause: Corrections
-
-Known issue: If a pending file overlaps a source that a step for another partition has corrected since, its `add` step has no warning until the next sync, and adds the shared records twice with status 0.
 
 Found by a model tester who ran printed steps and compared reads with a ledger. It is no regression.
 
@@ -18,10 +16,15 @@ A file of the second night overlaps `a.dat` of the first, which has grown too. A
 
 A step syncs only its own partition, so the other's entry still names the retracted source. `add_content_steps` (`src/dataset/pending_steps.cc`) concludes that no record can repeat, and prints `--allow-overlap`, which admits any overlap.
 
-## What is left to try
+## Fix
 
-Warn if any source was sorted after the entry's `since_version`, or let the step sync the partition without `--allow-overlap` first.
+The rule of bug 1010: a step without a warning looks for live overlaps when it runs. The file then stays pending, with steps for the new source.
+
+## Cost
+
+That step exits with 4 and adds nothing, since `dataset status` reads no source tables and cannot foresee the overlap.
 
 ## Tests
 
 - `tests/reproductions/late-fixes/bug_1012_step_ignores_correction_in_other_partition.py`
+- `tests/datasets/test_dataset_verdicts.py`: `test_outdated_step_does_not_repeat_records`
