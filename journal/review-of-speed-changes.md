@@ -53,17 +53,17 @@ These remainders can give a wrong answer. Release 2.0 has them too.
 
 - 960: a requoted copy that has grown tenfold is sorted twice with status 0. It was reproduced, and is now part of [bug 883](bug-883-source-of-release-2-0-lacks-unquoted-samples.md), with an expected failure.
 - 961: by its own calculation, 5% of distant copies that keep 75% of the records are missed. That is now part of [bug 571](bug-571-grown-and-corrected-copy-is-sorted-again.md).
-- 964: a series that already has records under a misspelt key field is never checked. It has no number.
-- 839 and 975, by documented rules: a repeated withdrawal of a directory or a glob takes the correction too, and a field with over 1/16 of varying control bytes is not checked for padding. They have no number.
+- 964: a series that already has records under a misspelt key field is never checked. That is now [bug 884](bug-884-series-with-misspelt-key-drops-records.md).
+- 839 and 975, by documented rules: a repeated withdrawal of a directory or a glob takes the correction too, and a field with over 1/16 of varying control bytes is not checked for padding. They are now [bug 885](bug-885-repeated-withdrawal-by-glob-takes-correction.md) and [bug 886](bug-886-text-with-control-bytes-keeps-both-paddings.md).
 
-These cost only time, and have no number:
+These cost only time or availability:
 
 - 671: packet loss that closes a session still loses that worker's runs.
-- 774: a record above an eighth of a stream's memory is still mapped.
-- 775: a key of 1 KiB, or a long row in a merged output, still limits a round.
-- 776: a compaction of fixed-width records on small workers still reads whole blocks.
+- 774: a record above an eighth of a stream's memory is still mapped ([bug 854](bug-854-long-records-make-merge-shuffle.md)).
+- 775: a key of 1 KiB, or a long row in a merged output, still limits a round ([bug 889](bug-889-long-key-multiplies-rebalancing-rounds.md)).
+- 776: a compaction of fixed-width records on small workers still reads whole blocks ([bug 855](bug-855-small-worker-compaction-rereads-input.md)).
 - 780: a sync makes 100 serial round trips, against 47 for `submit`.
-- 808: a standby that loses only its write access is healthy until its takeover.
+- 808: a standby that loses only its write access is healthy until its takeover ([bug 888](bug-888-standby-without-write-access-is-healthy.md)).
 
 ## Dependence on timing
 
