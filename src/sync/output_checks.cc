@@ -98,7 +98,9 @@ Status check_metadata(const std::string& root_url, const OutputCheckOptions& opt
                            manifest.job_id, output.entry.job_id());
   }
   // Its commit has just compared a listing of the store, which takes a request for 1,000 files.
+  // That listing may be hours old if the command has run another job.
   const bool is_just_listed = is_s3_url(url) && !output.has_damage_entry &&
+                              options.verified_job_ids.size() == 1 &&
                               options.verified_job_ids.contains(output.entry.job_id());
   if (!is_just_listed) RS_RETURN_IF_ERROR(check_file_sizes(url, manifest));
   output::OutputFiles files(url, manifest);
