@@ -1,12 +1,10 @@
 # Bug 887: sync misses damage of its earlier output
 
-State: open
+State: fixed
 
 Class: broken promise
 
 Cause: Verification
-
-Known issue: A sync on S3 that runs several jobs exits with 0 if a range file of one of its outputs is deleted or truncated during a later job. The next sync reports it, and a read of that file fails.
 
 A model tester found it by reading. It is a regression of commit 08e29940: release 2.0 exits with 1.
 
@@ -14,10 +12,18 @@ A model tester found it by reading. It is a regression of commit 08e29940: relea
 
 A sync sorts two nights, and a range file of the first is deleted during the second's job. The sync exits with 0. By the code, each round of `--watch` starts without job ids, so only the round that committed an output skips it.
 
-## Why it is open
+## Cause
 
-`check_metadata` (`src/sync/output_checks.cc`) skips the listing for every job in `verified_job_ids`, but only the last job's commit has just listed its output. Skipping only that one would fix it. No fix was attempted.
+`check_metadata` (`src/sync/output_checks.cc`) skipped the listing for every job in `verified_job_ids`, but only the last job's commit has just listed its output.
+
+## Fix
+
+It skips the listing only if the command has run exactly one job.
+
+## Cost
+
+A sync with several jobs lists each new output once more, as in 2.0.
 
 ## Tests
 
-The expected failure is `tests/reproductions/scale/bug_887_sync_misses_damage_of_its_earlier_output.py`.
+- `tests/reproductions/scale/bug_887_sync_misses_damage_of_its_earlier_output.py`
