@@ -135,7 +135,8 @@ class DatasetWorkload(Workload):
         reply = self.run_json(
             "dataset", "sync", *self.coordinator_option, *self.schema.get_options(self.key),
             "--input", self.storage.get_url("input/{partition}"), "--output", self._root,
-            "--changed-files", "replace", *self._sync_options, *self.storage_options, may_kill=True)
+            "--changed-files", "replace", "--expected-interval", "8784h", *self._sync_options,
+            *self.storage_options, may_kill=True)
         self._check_new_versions(previous_contents)
         self.check_promise("sync_leaves_the_present_content", self._contents_by_version[
             reply["version"]] == frozenset(self._live_contents.values()), reply)
