@@ -106,6 +106,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [overlapped-waits](overlapped-waits.md): overlapping the requests of a job's start, seal and commit.
 - [waiting-for-the-log](waiting-for-the-log.md): what waits for the state log, and a shorter takeover.
 - [lost-workers](lost-workers.md): reruns, blame and run storage after many losses.
+- [coordinator-cpu](coordinator-cpu.md): the coordinator's CPU time in a seal and a commit.
 
 ## Storage
 
@@ -172,6 +173,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [history-check-of-the-fixes](history-check-of-the-fixes.md): clients' histories under faults, checked after the fixes of 2.0's bugs.
 - [simulator-checks-after-a-shift-of-timing](simulator-checks-after-a-shift-of-timing.md): three checks of the simulator that were wrong, and their review.
 - [deterministic-expected-failures](deterministic-expected-failures.md): expected failures that could pass by chance.
+- [review-of-speed-changes](review-of-speed-changes.md): an independent review of the tests and promises that the speed work changed.
 
 ## Bugs
 
@@ -759,9 +761,17 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [840](bug-840-acknowledgement-outlasts-correction-of-compressed-file.md) | Acknowledgement outlasts correction of compressed file | open |
 | [841](bug-841-probe-deletion-denies-staging-marker.md) | Probe deletion denies staging marker | fixed |
 | [853](bug-853-replaced-leader-confirms-lost-records.md) | Replaced leader confirms lost records | fixed |
+| [854](bug-854-long-records-make-merge-shuffle.md) | Long records make merge shuffle | open |
+| [855](bug-855-small-worker-compaction-rereads-input.md) | Small worker compaction rereads input | open |
 | [871](bug-871-ended-stall-moves-runs.md) | A stall that has ended moves a holder's runs | fixed |
 | [877](bug-877-step-for-misdelivered-copy-withdraws-file-of-same-night.md) | Step for misdelivered copy withdraws a file of the same night | fixed |
 | [883](bug-883-source-of-release-2-0-lacks-unquoted-samples.md) | Source of release 2.0 lacks unquoted samples | open |
+| [884](bug-884-series-with-misspelt-key-drops-records.md) | Series with misspelt key drops records | open |
+| [885](bug-885-repeated-withdrawal-by-glob-takes-correction.md) | Repeated withdrawal by glob takes correction | open |
+| [886](bug-886-text-with-control-bytes-keeps-both-paddings.md) | Text with control bytes keeps both paddings | open |
+| [887](bug-887-sync-misses-damage-of-its-earlier-output.md) | Sync misses damage of its earlier output | fixed |
+| [888](bug-888-standby-without-write-access-is-healthy.md) | Standby without write access is healthy | open |
+| [889](bug-889-long-key-multiplies-rebalancing-rounds.md) | Long key multiplies rebalancing rounds | open |
 | [890](bug-890-outage-drops-exclusion-of-unreached-partition.md) | Outage drops exclusion of unreached partition | fixed |
 | [910](bug-910-feed-fails-after-rebuild-and-correction.md) | The change feed fails after a rebuild and a later correction | fixed |
 | [911](bug-911-advised-withdrawal-is-refused.md) | The advised withdrawal is refused beside another correction | open |
@@ -829,3 +839,8 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [994](bug-994-repeated-step-withdraws-its-correction.md) | Repeated step withdraws its correction | fixed |
 | [995](bug-995-outdated-plan-takes-files-of-next-night.md) | Outdated plan takes the files of the next night | fixed |
 | [1001](bug-1001-replaced-epoch-before-another-corrupts-state.md) | Replaced epoch before another corrupts state | open |
+| [1010](bug-1010-replace-step-doubles-second-overlapped-source.md) | Replace step doubles second overlapped source | fixed |
+| [1011](bug-1011-step-for-changed-file-ignores-overlap.md) | Step for changed file ignores overlap | fixed |
+| [1012](bug-1012-step-ignores-correction-in-other-partition.md) | Step ignores correction in other partition | fixed |
+| [1020](bug-1020-merge-of-long-keys-exceeds-worker-memory.md) | Merge of long keys exceeds worker memory | fixed |
+| [1021](bug-1021-compaction-of-short-records-fails-on-s3.md) | Compaction of short records fails on S3 | fixed |
