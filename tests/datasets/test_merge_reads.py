@@ -55,7 +55,8 @@ def test_nights_with_withdrawals(cluster, compression):
 @pytest.mark.parametrize("format_name, compression", [("csv", "zstd"), ("jsonl", "none")])
 def test_text_with_withdrawals_long_records_and_a_hot_key(cluster, storage, format_name,
                                                           compression):
-    cluster.start(2)
+    # A merge needs twelve times the longest record, of about 1 MiB, for each output.
+    cluster.start(2, memory="144MiB")
     dataset, rows = Dataset(cluster), []
     arguments = [{KEY: KEYS[format_name]}.get(part, part) for part in
                  dataset.get_sync_arguments("--ranges", 2, "--compression", compression)]
