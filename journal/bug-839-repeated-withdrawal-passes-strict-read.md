@@ -20,7 +20,7 @@ A URL names its last content, so the repeat equals a deliberate withdrawal of th
 
 ## Cost
 
-A deliberate second withdrawal at one URL needs the option, which the refusal prints. A directory or a glob still takes the present contents.
+A deliberate second withdrawal at one URL needs the option, which the refusal prints. [Bug 885](bug-885-repeated-withdrawal-by-glob-takes-correction.md) extends this to directories and globs.
 
 ## Tests
 

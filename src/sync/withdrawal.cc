@@ -98,8 +98,7 @@ Result<Selection> select_files(const dataset::Log& log, const WithdrawalOptions&
     for (const auto& [url, row] : last_rows) {
       if (withdrawn_files.contains({partition->name(), url})) continue;
       const auto& [key, is_moved, follows_withdrawal] = row;
-      if (follows_withdrawal && !options.version && has_exact_url(options.file_globs, url) &&
-          !is_withdrawn(retractions, key)) {
+      if (follows_withdrawal && !options.version && !is_withdrawn(retractions, key)) {
         return make_path_error(
             StatusCode::kInvalidArgument, url,
             "the earlier content of path={} is withdrawn already, and other content has been "
