@@ -88,12 +88,18 @@ double compute_listing_seconds(const Scenario& scenario, bool are_files_known) {
          compute_page_seconds(scenario.costs, count_input_pages(scenario, are_files_known));
 }
 
+// Only the submission lists the outputs of a dataset's version.
+bool relists_input(const Scenario& scenario) {
+  return scenario.sorted_output_count == 0 || scenario.relists_sorted_outputs;
+}
+
 // The input and the staged files are listed concurrently, so their pages share the store.
 double compute_check_seconds(const Scenario& scenario, uint32_t range_count) {
   const CostModel& costs = scenario.costs;
   const Pages input_pages = count_input_pages(scenario, /*are_files_known=*/true);
   const Pages staged_pages = count_known_pages(count_range_keys(range_count, scenario.input_bytes));
   const double permit_seconds = compute_seconds(costs, {.read_count = 1, .write_count = 1});
+  if (!relists_input(scenario)) return permit_seconds + compute_page_seconds(costs, staged_pages);
   const double overhead_seconds = compute_listing_overhead_seconds(scenario);
   return std::max(
       {overhead_seconds + compute_page_seconds(costs, input_pages),
@@ -120,7 +126,9 @@ double compute_submission_seconds(const Scenario& scenario) {
 
 double compute_operation_seconds(const Scenario& scenario, Kind kind, uint32_t range_count) {
   const CostModel& costs = scenario.costs;
-  if (kind == Kind::kListInput) return compute_listing_seconds(scenario, /*are_files_known=*/true);
+  if (kind == Kind::kListInput)
+    return relists_input(scenario) ? compute_listing_seconds(scenario, /*are_files_known=*/true)
+                                   : 0;
   if (kind == Kind::kCheck) return compute_check_seconds(scenario, range_count);
   if (kind == Kind::kPublish) return compute_seconds(costs, {.read_count = 4, .write_count = 4});
   if (kind == Kind::kCleanUp) return compute_seconds(costs, {.read_count = 1, .list_count = 1});

@@ -138,6 +138,9 @@ std::map<std::string, Scenario> create_measured_scenarios() {
   Scenario full_size = create_counter_id_job(40e12, 250, 17'000, 399.1);
   full_size.holder_loss_progress = {0.5, 0.55, 0.6, 0.65, 0.75, 0.8, 0.85, 0.9, 0.95};
 
+  Scenario first_export = create_export_job({103e6, 81e6, 163e6}, 46.3);
+  first_export.relists_sorted_outputs = true;
+
   // Parameters have their values from the calibration jobs only. The time of 10 TB lacks the
   // 65 s of listing, commit and cleanup that the next build no longer had.
   return {{"calibration-small-workers", small_workers},
@@ -146,7 +149,7 @@ std::map<std::string, Scenario> create_measured_scenarios() {
           {"calibration-raw", few_hosts},
           {"calibration-gzip", compress_job(few_hosts, 49.2)},
           {"calibration-10tb", create_counter_id_job(10e12, 64, 4608, 277)},
-          {"calibration-export", create_export_job({103e6, 81e6, 163e6}, 46.3)},
+          {"calibration-export", first_export},
           {"validation-raw", raw_depot_files},
           {"validation-gzip", compress_job(raw_depot_files, 64.5)},
           {"validation-40tb", full_size}};

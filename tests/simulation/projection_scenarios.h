@@ -18,6 +18,7 @@ struct Scenario {
   std::vector<double> death_progress;        // A host falls silent at each of these fractions.
   std::vector<double> holder_loss_progress;  // Likewise, but its store server stays.
   int64_t tick_interval_ms = scheduler::kTickIntervalMs;
+  bool relists_sorted_outputs = false;  // True only for a measured build that did so.
   CostModel costs;
   std::optional<double> measured_seconds;
 };
