@@ -767,7 +767,7 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [877](bug-877-step-for-misdelivered-copy-withdraws-file-of-same-night.md) | Step for misdelivered copy withdraws a file of the same night | fixed |
 | [883](bug-883-source-of-release-2-0-lacks-unquoted-samples.md) | Source of release 2.0 lacks unquoted samples | open |
 | [884](bug-884-series-with-misspelt-key-drops-records.md) | Series with misspelt key drops records | open |
-| [885](bug-885-repeated-withdrawal-by-glob-takes-correction.md) | Repeated withdrawal by glob takes correction | open |
+| [885](bug-885-repeated-withdrawal-by-glob-takes-correction.md) | Repeated withdrawal by glob takes correction | fixed |
 | [886](bug-886-text-with-control-bytes-keeps-both-paddings.md) | Text with control bytes keeps both paddings | open |
 | [887](bug-887-sync-misses-damage-of-its-earlier-output.md) | Sync misses damage of its earlier output | fixed |
 | [888](bug-888-standby-without-write-access-is-healthy.md) | Standby without write access is healthy | open |

@@ -241,13 +241,15 @@ all three fractions at 0.15, has 87,500 ranges:
 |---|---|---|---|---|---|---|
 | Release 2.0 ([month-profile](month-profile.md)) | 187 | About 5,900 | About 3,300 | About 1,000 | 174 | 572 |
 | Its costs, with the new hints and one round | 187 | 291 | 3,261 | 1,002 | 79 | 206 |
-| **Now** | 325 | 325 | 3,246 | 1,168 | **84** | 73 |
+| With the coordinator's requests | 325 | 325 | 3,246 | 1,168 | 84 | 73 |
 | `--probes-per-cut 13` | 325 | 325 | 3,326 | 1,168 | 86 | 162 |
 | The same with `--page-seconds 0` | 3 | 187 | 3,326 | 819 | 72 | 162 |
 | `--store-latency-seconds 0.2` | 325 | 325 | 3,816 | 1,169 | 94 | 73 |
+| **Now: an export lists its input once** | 325 | 49 | 3,246 | 846 | **75** | 73 |
+| That with `--probes-per-cut 13` | 325 | 189 | 3,326 | 846 | 78 | 162 |
 
 The links bound the reduces and the read-back, and 2,244 pages each listing. Four rounds of 187 s, for clustered keys, would
-give 93 minutes; that is calculated, and lacks the samples of those rounds. With `--biased-sample`, 40 TB take 17.4 minutes
+give 88 minutes; that is calculated, and lacks the samples of those rounds. With `--biased-sample`, 40 TB take 17.4 minutes
 on 250 hosts and 239 on 27, and 400 TB take 47. The late file of [month-profile](month-profile.md) takes 19, 33 and 18 minutes.
 
 Not modelled: a sync's claim and log entries ([dataset-requests](dataset-requests.md)), text, the sizes of manifests and of the

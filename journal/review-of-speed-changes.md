@@ -73,3 +73,14 @@ No new test was found whose verdict depends on load. The 50 new and neighbouring
 - `test_leader_whose_put_replaces_its_successors_segment_accepts_no_job` holds a PUT and its hedge. The standby must take over before the leader's retry, after 60 s; it needs about 3 s.
 - The script of bug 775 once took over 70 s. Each of its two jobs has a timeout of 180 s.
 - The new tests of memory on workers of 16 MiB peaked at 37 MiB, with a limit of 48.
+
+## Later changes of tests
+
+Reviewed by a model that wrote none of them.
+
+- `test_text_with_withdrawals_long_records_and_a_hot_key` gives its workers 144 MiB instead of 96. That is weaker, by exactly the
+  factor by which the fix of bug 1020 raised the documented memory of a merge. Its workload and assertions are unchanged.
+- `test_overlapping_correction_waits_as_changed_once_its_old_content_has_a_copy` ran the step that was bug 1011. It now runs the step
+  that warns, and expects the same records.
+- The chaos workload `dataset` passes `--expected-interval 8784h`. It skips dates by design, which are now `missed`, so 6 of 8 new
+  seeds failed. Its checks are unchanged, and 14 of 14 pass.
