@@ -78,6 +78,7 @@ class PartitionPlanner {
       return std::move(plan_);
     }
     RS_RETURN_IF_ERROR(classify_input(/*allows_corrections=*/true));
+    remove_refused_admissions();
     if (!outcome_.renamed_urls.empty()) {
       RS_ASSIGN_OR_RETURN(plan_.table, dataset::make_renamed_rows(view_.root_url, partition_,
                                                                   outcome_.renamed_urls));
@@ -304,15 +305,19 @@ class PartitionPlanner {
     return options;
   }
 
-  // Sets outcome_. The job of a first output reads all files, so none is read for it here.
+  // Sets outcome_. The job of a first output reads all files, so only those are read for it here
+  // whose admission depends on their content: its claim admits every overlap.
   Status classify_input(bool allows_corrections) {
     std::vector<proto::InputFile>& files = listing_.input.files;
-    const auto is_changed = [&](const proto::InputFile& file) {
-      return listing_.changed_urls.contains(file.url());
+    const auto is_required = [&](const proto::InputFile& file) {
+      if (!is_first_) return listing_.changed_urls.contains(file.url());
+      return !target_.allows_duplicate_records &&
+             dataset::has_exact_overlap_pattern(target_.request.input_options(), file.url());
     };
-    const size_t changed_count =
-        std::stable_partition(files.begin(), files.end(), is_changed) - files.begin();
-    size_t read_count = is_first_ ? 0 : std::min(files.size(), changed_count + kStorageConcurrency);
+    const size_t required_count =
+        std::stable_partition(files.begin(), files.end(), is_required) - files.begin();
+    size_t read_count =
+        std::min(files.size(), required_count + (is_first_ ? 0 : kStorageConcurrency));
     for (;;) {
       RS_RETURN_IF_ERROR(classify_first_files(read_count, allows_corrections));
       // Any file may be a copy that holds a source or that a rebuild needs, or a correction.
@@ -385,6 +390,16 @@ class PartitionPlanner {
       }
     }
     return {};
+  }
+
+  // Until the first output, later commands inherit the recorded URLs of --allow-overlap, and would
+  // admit the files that this plan leaves pending.
+  void remove_refused_admissions() {
+    if (!is_first_ || target_.allows_duplicate_records) return;
+    for (const PendingFile& pending : outcome_.pending_files) {
+      dataset::remove_exact_overlap_pattern(pending.file().url(),
+                                            *plan_.options.mutable_input_options());
+    }
   }
 
   void add_unsorted_file(const auto& file) {
