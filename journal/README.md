@@ -844,3 +844,5 @@ Model testers found most of these: 1 to 121 in release 1.2, and 501 to 800 in re
 | [1012](bug-1012-step-ignores-correction-in-other-partition.md) | Step ignores correction in other partition | fixed |
 | [1020](bug-1020-merge-of-long-keys-exceeds-worker-memory.md) | Merge of long keys exceeds worker memory | fixed |
 | [1021](bug-1021-compaction-of-short-records-fails-on-s3.md) | Compaction of short records fails on S3 | fixed |
+| [1030](bug-1030-refused-step-lets-next-sync-double-records.md) | Refused step lets next sync double records | fixed |
+| [1031](bug-1031-step-admits-resent-file-of-night-without-output.md) | Step admits resent file of night without output | fixed |
