@@ -23,7 +23,8 @@ Bytes read_slice(std::span<const std::byte> block, uint32_t record_size) {
     reader.read_row_key(begin_ordinal);
   }
   Bytes records((end_ordinal - begin_ordinal) * record_size);
-  Bytes slice(run::kBlockHeaderBytes + records.size());
+  Bytes slice(run::kBlockHeaderBytes + records.size() +
+              (end_ordinal - begin_ordinal) * reader.get_header().source_offset_bytes);
   reader.write_slice(begin_ordinal, end_ordinal, slice);
   RS_CHECK(run::decode_block(slice, record_size, {0, begin_ordinal}, records, workspace).ok());
   return records;
