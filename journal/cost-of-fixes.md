@@ -126,3 +126,83 @@ Release 2.0 (85e130fe) and dd368f2a ran alternately, three times each after a wa
 | 20 GB of gzip files on MinIO, sorted into zstd, with one of 32 workers killed | 4.96, 4.69, 4.61 s | 4.82, 4.59, 4.52 s | 0.98, within the noise |
 | First `dataset sync` of 5,000 files of 10 KB in 4 partitions, 8 workers | 792, 686, 690 ms | 784, 739, 712 ms | 1.07, within the noise |
 | Its repeat, median and range of 9 | 41 (34 to 55) ms | 44 (38 to 55) ms | 1.07, within the noise |
+
+## After the speed changes and the last fixes
+
+Release 2.0 (85e130fe) and each new build ran alternately, three times each, on a VM with 32 AMD EPYC cores that ran nothing else. Figures are seconds, in the order of the runs. A ratio is bold if it exceeds 1.05 and every new run is slower than every old one. The fixes and the speed changes were timed together.
+
+**The main job is no slower, but the target of at most 5% for the other benchmarks is missed.**
+
+| Slower | Ratio | Likely cause, not isolated |
+|---|---|---|
+| `verify` of 100,000 files | 2.10 | It lists the input to find unsorted files (c4f5bc83) |
+| `verify` of their dataset | 1.29; the best new run equals the worst old one | The same, and it reads every source table |
+| Idle sync of 310,000 files | 1.15, and 1.05 in a noisier series | More work for each listed file. XXH3 had 73 profile samples instead of 33, at 1 kHz over two syncs. |
+| Python `read_batches` | 1.06 to 1.19, or 0.05 to 0.13 s | Unknown. It does not grow with the records, so it is probably start-up. |
+| Python `read_arrays` of 100,000 files | 1.12, or 0.06 s | Unknown; the same records from few files are no slower |
+| `verify` of 1 MB | 1.20, or 2 ms | The listing; the ranges touch |
+
+The first series has its files in tmpfs. Text outputs were compared with GNU sort's, and each merge with its sort.
+
+| Workload | 2.0 | df293961 | Ratio of medians |
+|---|---|---|---|
+| `text_formats.py`, CSV | 2.56, 2.29, 2.22 | 2.39, 2.33, 2.35 | 1.03 |
+| Its CPU time | 18.92, 16.76, 16.17 | 17.86, 17.29, 17.41 | 1.04 |
+| JSON Lines | 2.36, 2.18, 2.05 | 2.10, 2.30, 2.12 | 0.97 |
+| Its CPU time | 17.01, 16.04, 15.12 | 15.65, 16.79, 15.48 | 0.98 |
+| Lines | 2.17, 1.95, 1.98 | 1.85, 1.85, 1.95 | 0.93 |
+| Its CPU time | 15.60, 14.51, 14.41 | 13.57, 13.70, 14.52 | 0.94 |
+| `merge.py`, sort of 1.8 GB | 0.73, 0.65, 0.63 | 0.62, 0.60, 0.62 | 0.95 |
+| Its CPU time | 13.95, 13.70, 13.06 | 13.02, 12.67, 13.35 | 0.95 |
+| Merge of its 30 outputs | 0.72, 0.81, 0.67 | 0.67, 0.80, 0.71 | 0.99 |
+| Its CPU time | 6.55, 6.52, 5.66 | 6.10, 6.44, 6.34 | 0.97 |
+| `dataset_sync.py`, idle sync of 31 × 10,000 files, median of 3 | 0.73, 0.73, 0.67 | 0.80, 0.84, 0.87 | **1.15** |
+
+The second series ran on a busier host: the VM's cores waited 87 to 205 s for the host's in each round of about 100 s, against 1 to 7 s in the first. Both builds are therefore slower than in the section above. The store was in tmpfs, every output passed `verify`, and each kill was confirmed by the job's status.
+
+| Workload | 2.0 | 25b311ee | Ratio of medians |
+|---|---|---|---|
+| `main_job.py`, 20 GB of gzip files, a worker killed | 5.64, 5.25, 5.33 | 5.13, 5.41, 5.09 | 0.96 |
+| Its CPU time for each GB | 5.30, 5.15, 5.22 | 5.15, 5.21, 5.10 | 0.99 |
+| Without a fault | 6.00, 5.08, 5.26 | 5.06, 5.13, 5.13 | 0.98 |
+| Its CPU time for each GB | 5.30, 4.99, 5.02 | 4.90, 4.94, 4.98 | 0.98 |
+| As `dataset sync`, a worker killed | 6.36, 5.67, 5.95 | 5.84, 5.31, 5.42 | 0.91 |
+| Its CPU time for each GB | 5.42, 5.31, 5.38 | 5.45, 5.18, 5.31 | 0.99 |
+| The idle sync again | 0.87, 0.81, 0.86 | 0.90, 0.93, 0.74 | 1.05 |
+
+`bench/commands.py` ran in the same rounds, on ext4. Each figure for 1 MB is a median of five. In the first series, five of its six runs exceeded a timeout of 60 s that I had set too short; the sixth, of 2.0, took 59 s in all.
+
+| Workload | 2.0 | 25b311ee | Ratio of medians |
+|---|---|---|---|
+| 1 MB, `sort` | 0.129, 0.103, 0.102 | 0.106, 0.097, 0.100 | 0.97 |
+| 1 MB, `read` | 0.010, 0.010, 0.010 | 0.010, 0.010, 0.009 | 1.00 |
+| 1 MB, `verify` | 0.011, 0.010, 0.010 | 0.012, 0.011, 0.012 | 1.20 |
+| 1 MB, `records` | 0.240, 0.210, 0.226 | 0.205, 0.203, 0.212 | 0.91 |
+| 1 MB, `arrays` | 0.242, 0.214, 0.224 | 0.218, 0.204, 0.203 | 0.91 |
+| 1 MB, `batches` | 0.422, 0.316, 0.360 | 0.458, 0.420, 0.427 | 1.19 |
+| 1 MB, `sync` | 0.158, 0.142, 0.132 | 0.147, 0.146, 0.150 | 1.04 |
+| 1 MB, `idle_sync` | 0.014, 0.012, 0.014 | 0.015, 0.013, 0.014 | 1.00 |
+| 1 MB, `read_dataset` | 0.012, 0.012, 0.011 | 0.014, 0.012, 0.012 | 1.00 |
+| 1 MB, `verify_dataset` | 0.011, 0.010, 0.012 | 0.012, 0.013, 0.012 | 1.09 |
+| 1 GB, `sort` | 1.031, 0.945, 0.839 | 0.852, 0.825, 0.829 | 0.88 |
+| 1 GB, `read` | 0.096, 0.072, 0.087 | 0.072, 0.082, 0.085 | 0.94 |
+| 1 GB, `verify` | 0.128, 0.100, 0.116 | 0.080, 0.095, 0.101 | 0.82 |
+| 1 GB, `records` | 2.430, 2.433, 2.302 | 2.284, 1.970, 2.192 | 0.90 |
+| 1 GB, `arrays` | 0.552, 0.358, 0.471 | 0.510, 0.467, 0.433 | 0.99 |
+| 1 GB, `batches` | 0.820, 0.773, 0.775 | 0.831, 0.826, 0.816 | 1.07 |
+| 1 GB, `sync` | 0.984, 0.936, 0.900 | 0.883, 0.883, 0.887 | 0.94 |
+| 1 GB, `idle_sync` | 0.032, 0.031, 0.029 | 0.039, 0.030, 0.033 | 1.06 |
+| 1 GB, `read_dataset` | 0.081, 0.103, 0.098 | 0.100, 0.094, 0.093 | 0.96 |
+| 1 GB, `verify_dataset` | 0.146, 0.109, 0.129 | 0.136, 0.132, 0.126 | 1.02 |
+| 100,000 files, `sort` | 5.561, 6.025, 5.877 | 5.019, 5.180, 5.208 | 0.88 |
+| 100,000 files, `read` | 0.075, 0.077, 0.077 | 0.080, 0.079, 0.075 | 1.03 |
+| 100,000 files, `verify` | 2.149, 2.048, 2.083 | 3.561, 4.384, 4.399 | **2.10** |
+| 100,000 files, `records` | 2.050, 2.218, 2.148 | 1.922, 2.026, 2.298 | 0.94 |
+| 100,000 files, `arrays` | 0.461, 0.477, 0.494 | 0.534, 0.573, 0.506 | **1.12** |
+| 100,000 files, `batches` | 0.728, 0.720, 0.811 | 0.853, 0.769, 0.904 | 1.17 |
+| 100,000 files, `sync` | 8.150, 8.196, 8.066 | 7.340, 7.671, 5.937 | 0.90 |
+| 100,000 files, `idle_sync` | 0.435, 0.544, 0.472 | 0.482, 0.483, 0.409 | 1.02 |
+| 100,000 files, `read_dataset` | 0.094, 0.084, 0.094 | 0.094, 0.090, 0.078 | 0.96 |
+| 100,000 files, `verify_dataset` | 2.633, 2.847, 2.671 | 3.436, 3.846, 2.842 | 1.29 |
+
+Not timed: the raw main job, the peers, `bench/month.py`, `bench/preemption.py`, `bench/store_latency.py`, and the larger cases of `merge.py`, `commands.py` and `dataset_sync.py`.
