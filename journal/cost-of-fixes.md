@@ -136,9 +136,10 @@ Release 2.0 (85e130fe) and each new build ran alternately, three times each, on 
 | Slower | Ratio | Likely cause, not isolated |
 |---|---|---|
 | `verify` of 100,000 files | 2.10 | It lists the input to find unsorted files (c4f5bc83) |
-| `verify` of their dataset | 1.29; the best new run equals the worst old one | The same, and it reads every source table |
+| `verify` of their dataset | 1.29; the ranges touch | The same, and it reads every source table |
 | Idle sync of 310,000 files | 1.15, and 1.05 in a noisier series | More work for each listed file. XXH3 had 73 profile samples instead of 33, at 1 kHz over two syncs. |
-| Python `read_batches` | 1.06 to 1.19, or 0.05 to 0.13 s | Unknown. It does not grow with the records, so it is probably start-up. |
+| A month of 1 GB | 1.16 in CPU time, 1.07 in wall time | Each of its 89 `dataset sync` clients takes about 30 ms more CPU time. Coordinator and workers are within the noise. |
+| Python `read_batches` | 1.07 to 1.19, or 0.05 to 0.13 s | Unknown. It does not grow with the records, so it is probably start-up. |
 | Python `read_arrays` of 100,000 files | 1.12, or 0.06 s | Unknown; the same records from few files are no slower |
 | `verify` of 1 MB | 1.20, or 2 ms | The listing; the ranges touch |
 
@@ -205,4 +206,14 @@ The second series ran on a busier host: the VM's cores waited 87 to 205 s for th
 | 100,000 files, `read_dataset` | 0.094, 0.084, 0.094 | 0.094, 0.090, 0.078 | 0.96 |
 | 100,000 files, `verify_dataset` | 2.633, 2.847, 2.671 | 3.436, 3.846, 2.842 | 1.29 |
 
-Not timed: the raw main job, the peers, `bench/month.py`, `bench/preemption.py`, `bench/store_latency.py`, and the larger cases of `merge.py`, `commands.py` and `dataset_sync.py`.
+A third series, on an idle host, ran `bench/month.py --size 1 --files 10 --workers 8 --watch none` in tmpfs. Each run checked its 96 commits and its export. A month this small magnifies the cost of each command, so the manual's figure for 34 GB is unchanged.
+
+| Figure | 2.0 | 476e4678 | Ratio of medians |
+|---|---|---|---|
+| CPU time for each delivered GB | 17.28, 17.65, 18.54 | 19.16, 20.40, 20.72 | **1.16** |
+| CPU time of all `dataset sync` clients | 5.9, 6.2, 6.4 | 8.2, 8.8, 8.8 | **1.42** |
+| The whole script, with its checks | 15.37, 15.68, 16.53 | 16.03, 16.86, 16.77 | 1.07 |
+| Median commit of a night | 0.14, 0.15, 0.15 | 0.15, 0.15, 0.16 | 1.00 |
+| Export | 0.63, 0.67, 0.75 | 0.58, 0.60, 0.58 | 0.87 |
+
+Not timed: the raw main job, the peers, `bench/preemption.py`, `bench/store_latency.py`, and the larger cases of `month.py`, `merge.py`, `commands.py` and `dataset_sync.py`.
