@@ -12,6 +12,8 @@ namespace rangesort {
 SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
 
 void release_free_memory() {
+  // glibc initializes its heap without a lock, and under a sanitizer no earlier malloc has done so.
+  [[maybe_unused]] static const struct mallinfo2 initial_info = ::mallinfo2();
   // A small job would only take its pages again, with a fault for each.
   constexpr size_t kMinFreeBytes = 16 << 20;
   if (::mallinfo2().fordblks >= kMinFreeBytes) ::malloc_trim(0);
