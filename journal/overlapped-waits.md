@@ -74,7 +74,7 @@ the caller lists in sequence, so a store that ignores `start-after` or has no or
 had 350 keys, and the seal's eight took 1.4 s, against 0.7 s for two serial ones. Each request makes a distributed MinIO
 read the directory on all its erasure sets, on the CPUs of the coordinator's host, and the slow pages got 12 hedges. Pages
 now have 900 expected keys, and a listing that no lease awaits is hedged only after 2 s. That also delays its recovery
-from a stalled server by up to 2 s. The final version has not been timed on VMs, and the run with 50,000 files preceded it.
+from a stalled server by up to 2 s. The final version [gained about 1 s](time-profile.md#old-against-new) on VMs. The run with 50,000 files preceded it.
 
 Seeking duplicates during the listing of 50,000 files raised the coordinator's memory from under 1,024 to 1,406 bytes
 for each file, which is why that is limited.

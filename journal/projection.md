@@ -255,3 +255,10 @@ on 250 hosts and 239 on 27, and 400 TB take 47. The late file of [month-profile]
 Not modelled: a sync's claim and log entries ([dataset-requests](dataset-requests.md)), text, the sizes of manifests and of the
 commit's metadata, and the coordinator's CPU time. The scheduler's alone is 66 s for the month, and its longest event 3 s.
 No measurement checks a search, or a merge of more than one large output.
+
+### A blind test, which failed
+
+Before the export ran on a third cluster, `projection --export-on-vms 60.85e6 51.35e6 98.17e6` gave 67.6 s. It took 53.4, 42.8 and 51.8 s, so
+the projection was **31% off, and misses 15%**. Against the run of 53.4 s, the model has 16.0 s before the reduces instead of 6.2, and 19.9 s
+after them instead of 8.8, but 31.8 s of reduces instead of 38.4. Its request latencies grow with the square of the GET floor, a fit through two
+clusters. This one's floor was low because of a few slow hosts, and its coordinator's requests were no slower. No parameter was changed afterwards.

@@ -66,7 +66,7 @@ The limit of 5 windows assumed keys of 1 KiB. The last change is within the nois
 the field codec's share fell from 20% to 15%. Computing keys made `KeyBuilder::try_add_value` 8% of a job, so plain
 integers now take a path without a loop, which the parsers share.
 
-By calculation, the night's runs fall from 233 to about 85 GB, which saves 15 s of 250 cores on the VMs.
+By calculation, the night's runs fall from 233 to about 85 GB, which saves 15 s of 250 cores on the VMs. Measured there, they fell from 225 to 70 GB, and the reduces from 77 to 39 s, with half as many ranges (one run each).
 
 **No gain:** higher zstd levels for the output. Sorted CSV in frames of 256 KiB has a ratio of 8.2 at our level 1,
 7.3 at level 3 and 8.0 at level 5.

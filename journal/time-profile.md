@@ -297,7 +297,87 @@ The three fault cases were not verified. The cluster was held for 16 minutes, 70
 Question for 128 hosts: with the per-range requests, the small reads and the store's timeout changed, what decides each of these cases now,
 and what decides a CSV night? Each change was developed behind a proxy or in the simulator, and the first run showed that both miss the store's CPU time.
 
+That was commit f44e16cb, on a sixth cluster: GET 103, exchange 163 and PUT 81 MB/s. One run of each case, behind the logging proxy.
+
+| Case | Wall s | What it showed |
+|---|---|---|
+| The main job | 59.4; release 2.0 took 57.8 | No gain. Concurrent pages of 350 keys made each listing twice as slow, and were replaced. |
+| A second night | 84.1 | The seal fell from 32.5 to 6.6 s, of which 2.7 were the coordinator's CPU time. One host ran at half speed. |
+| Its export | 46.3 | No search, and less than half of the hosts' CPU time. Two needless listings of its input were then removed. |
+| A lost host, with `MINIO_CONN_USER_TIMEOUT=3s` | 67.9 | The setting was [withdrawn as a default](lost-store-server.md#the-stores-tcp-timeout). |
+| 480 workers lost in six steps, the first two early enough to start uploads | 191.6 | The reduces read run storage for 122 s, at 50 CPU s/GB on all hosts. Bug 778 stays open. |
+| 409 GB of CSV, as a first sync | 111.4; release 2.0 took 155.7 | Runs of 70 GB instead of 225. The workers take 17.9 CPU s/GB instead of 22.5. |
+| Its export | 56.3; release 2.0 took about 320 | A merge instead of a shuffle |
+
+The syncs and the new exports were verified. The cluster was given back as the old CSV export ended, so that one was not: its time is
+83 s before the job, from the coordinator's log, and 235 s of the job.
+
 ### Old against new
 
 Question for 128 hosts: what does each case take beside release 2.0, alternately on one cluster and verified? The two earlier clusters differ by 40%, and
 the second had a host at half speed, so their runs cannot be compared. The targets are stated for 1,000 workers.
+
+The comparison ran on a seventh cluster, the slowest: GET 61, exchange 98 and PUT 51 MB/s. The hypervisor stole 7% of the median host's time,
+and 25 to 59% on ten hosts. The new build is decab51f, and 3af3bab8 for the last two rows. Every output in this table was verified.
+
+| Case | Release 2.0, s | New, s | Ratio | Target |
+|---|---|---|---|---|
+| The main job, a worker killed | 67.6, 66.8, 72.8 | 62.5, 91.6, 59.0 | 0.92 | 0.75, **missed** |
+| A second night, a worker killed | 163.3 | 81.3, 78.8, 72.7 | 0.48; 1.26 of the new `submit` | 1.1, **missed** |
+| Its export | 169.9 | 53.4, 42.8, 51.8 | 0.305 | 0.3, **missed** within the noise |
+| A host lost with its store server | 100.3 | 99.8 | 0.99 | 0.7, **missed** |
+| The leader and the workers of eight hosts lost | 108.0 | 78.4 | 0.73 | 0.8, **not shown** |
+
+- The old takeover was the cluster's first job, and its maps took 45 s against 24, before any fault. From the fault to the end it took 40 s against 32.
+- In the main job of 91.6 s, the hypervisor took 70 to 89% of the coordinator's host for 15 s of the commit, and 415 workers reconnected.
+- The main job's gain is mostly in the map phase, whose code did not change: 23.4, 20.7 and 31.1 s against 20.3, 25.1 and 19.0. Listing, rebalancing and
+  cleanup together took 6.3, 6.7 and 5.4 s against 5.3, 4.3 and 5.4. **So about 1 s of the 5 is shown to be the changes'.**
+- One further new second night was lost, when the benchmark's own connection to a host timed out after the job. Its job had taken 75 s.
+- The mass loss has no pair on one cluster, and neither has a hot key with half of the records, 50,000 files or 31 nights. Those ran only
+  behind a proxy or in the model: [overlapped-waits](overlapped-waits.md), [dataset-requests](dataset-requests.md), [merge-speed](merge-speed.md).
+  Those entries and [row-codec](row-codec.md), [coordinator-cpu](coordinator-cpu.md) and [lost-workers](lost-workers.md) have each change's own gain.
+
+**The main job of 62.5 s has a limit of 42 s**: 34.2 s of transfers at this cluster's rates, and 7.4 of computation.
+
+| Phase | Start | Half done | 90% | Last | Workers | Store | Network | Disk wait | Idle, task waits | Idle, no task |
+|---|---|---|---|---|---|---|---|---|---|---|
+| List | 0 | | | 1.8 | 0 | 3 | 14 | 0 | 0 | 82 |
+| Sample | 1.8 | 3.1 | 3.5 | 4.4 | 1 | 14 | 30 | 0 | 29 | 26 |
+| Map | 3.4 | 20.8 | 21.0 | 23.8 | 23 | 13 | 36 | 0 | 15 | 12 |
+| Rebalance | 23.8 | | | 26.6 | 4 | 1 | 11 | 0 | 0 | 84 |
+| Reduce, with the kill | 26.6 | 49.1 | 49.4 | 53.2 | 35 | 7 | 42 | 0 | 12 | 4 |
+| Read-back | 53.2 | 57.7 | 58.4 | 61.3 | 2 | 12 | 32 | 0 | 26 | 27 |
+| Publish, from the 90% | 58.4 | | | 61.8 | 1 | 2 | 13 | 0 | 1 | 84 |
+| Cleanup | 61.8 | | | 62.5 | 3 | 4 | 19 | 2 | 0 | 72 |
+
+A map took 1.0 s in the median and 11.9 s in the slowest 1%, and a reduce 4.9 and 12.9 s. The same two hosts, at 0.53 and 0.74 of the median
+speed, ended both phases: with a gzip stream of 18 s each, and with reduces of 7 s.
+
+**The export of 53.4 s has a limit of 24 s**: 19.5 s of transfers, and 4.4 for its workers' 2.3 CPU s/GB. All hosts took 13.4 CPU s/GB, against 39.7 for release 2.0.
+
+| Phase | Start | Half done | 90% | Last | Workers | Store | Network | Disk wait | Idle, task waits | Idle, no task |
+|---|---|---|---|---|---|---|---|---|---|---|
+| List | 0 | | | 3.5 | 1 | 2 | 12 | 0 | 0 | 86 |
+| Seal | 4.3 | | | 6.2 | 2 | 1 | 13 | 0 | 0 | 84 |
+| Reduce | 6.2 | 41.4 | 42.3 | 44.6 | 12 | 13 | 33 | 0 | 38 | 5 |
+| Read-back | 44.6 | 49.6 | 50.6 | 51.8 | 2 | 13 | 36 | 0 | 28 | 21 |
+| Publish, from the 90% | 50.6 | | | 52.7 | 1 | 2 | 12 | 0 | 0 | 85 |
+| Cleanup | 52.7 | | | 53.4 | 1 | 1 | 11 | 0 | 0 | 87 |
+
+A reduce took 6.4 s in the median and 28 s in the slowest 1%. The last one ran for the whole phase on a host at 0.56 of the median speed.
+
+### What stands in the way
+
+1. **The cores' work.** The main job kept them busy for 74% of release 2.0's time on the fastest cluster, and two thirds of that is the store and the
+   tunnels. No change removed a byte from its 320 GB on the wire. The target of 0.75 leaves no time for any wait.
+2. **Slow hosts.** On the two slower clusters, the last 10% of the hosts needed 2 to 25 s more for their maps, with the longest gzip streams. A backup starts
+   only if the rest of an attempt exceeds the median time of its size. That median comes from full hosts, while a backup on an idle one ran seven times as
+   fast as the original: 3.3 s against 23. Estimating a backup's time from idle hosts would save about 4 s there. It was not tried.
+3. **A slow host's store server** slows every request to its erasure set, probably: 38% of the export's cores idled with a task that waited for the store. More
+   reduces for each core were not tried.
+4. **The coordinator's serial phases** still take 5 s with sampling's 1.6 on top, and publication up to 3. Sampling and the six to nine rounds of rebalancing are unchanged.
+5. **A lost host** stalls MinIO for 20 to 30 s. The setting that shortens this is unsafe before its release of October 2025.
+6. **Run storage** is read in small pieces, which cost MinIO a whole erasure block each (bug 778).
+7. **A sync** makes about 45 round trips more than `submit`: 5.1 s before its job against 1.8, and 2.4 s after it against 0.7.
+
+The four clusters cost 524 core-hours.
